@@ -61,9 +61,9 @@ def test_both_read_the_places_that_the_node_file_names(kit, tmp_path) -> None:
 FALSE_NORMS = """
 import sys
 if "trunk" in sys.orig_argv:
-    from splitledger.trunk.passes import serving
-    save = serving.Save
-    serving.Save = lambda **fields: save(**fields | {"gradient_norm": 1e9})
+    from splitledger.trunk.passes import saving
+    save = saving.Save
+    saving.Save = lambda **fields: save(**fields | {"gradient_norm": 1e9})
 """
 
 

@@ -3,7 +3,7 @@
 import asyncio
 import random
 
-from splitledger.trunk.passes.serving import Passes
+from splitledger.trunk.passes.computing import Computing
 from tests.simulation.machines import FakeWorkers
 from tests.simulation.run import simulate, stalled_in
 from tests.simulation.test_crowding import make_rooms_large
@@ -18,7 +18,7 @@ def test_seeds_with_late_heads_and_large_rooms_keep_the_promises(monkeypatch) ->
         return await run(workers, function, *args)
 
     monkeypatch.setattr(FakeWorkers, "run", computing)
-    monkeypatch.setattr(Passes, "_note_repeat", lambda _, hospital: repeats.append(hospital))
+    monkeypatch.setattr(Computing, "_note_repeat", lambda _, hospital: repeats.append(hospital))
     make_rooms_large(monkeypatch)
     for seed in range(40):
         if not stalled_in(seed):  # those seeds limit the gaps, which late heads lengthen

@@ -15,7 +15,7 @@ from splitledger.protocol.ports import DeclinedError
 from splitledger.trunk.aggregation.states import States
 from splitledger.trunk.coordination.coordinator import Coordinator
 from splitledger.trunk.membership.peers import Peers
-from splitledger.trunk.passes.serving import Passes
+from splitledger.trunk.passes.computing import Computing
 from tests.signing import signing_by_hashes
 from tests.simulation.machines import Alliance, Machine
 from tests.simulation.nemesis import stutter
@@ -198,16 +198,16 @@ def test_a_server_whose_link_is_thin_only_towards_the_hospitals_is_named(
 
 
 def test_a_server_that_fails_every_pass_gets_ever_fewer_steps_until_it_is_mended(scene) -> None:
-    forward, tried_s, mended_s = Passes._forward, list[float](), STRUCK_S + 24
+    forward, tried_s, mended_s = Computing._forward, list[float](), STRUCK_S + 24
 
-    async def failing(passes: Passes, *given):
+    async def failing(passes: Computing, *given):
         if asyncio.get_running_loop().name == "trunk-3":
             tried_s.append(scene.world.now_s)
             if scene.world.now_s < mended_s - 6:
                 raise DeclinedError("model-failed")
         return await forward(passes, *given)
 
-    scene.patch.setattr(Passes, "_forward", failing)
+    scene.patch.setattr(Computing, "_forward", failing)
     scene.prefer(scene.servers[3])
     scene.run_until(mended_s + 4)
     assert not [at_s for at_s in tried_s if STRUCK_S + 14 < at_s < STRUCK_S + 20]

@@ -17,7 +17,7 @@ from splitledger.protocol.messages import ActivationGradient, Ask, Redirect
 from splitledger.protocol.models import TrunkPass
 from splitledger.protocol.ports import DeclinedError
 from splitledger.trunk.passes.admission import Granted
-from splitledger.trunk.passes.serving import Passes
+from splitledger.trunk.passes.computing import Computing
 from tests.signing import signing_by_hashes
 from tests.simulation.machines import Alliance, FakeWorkers
 from tests.simulation.network import End
@@ -146,28 +146,28 @@ def test_a_lone_site_keeps_to_half_of_the_memory_once_another_is_admitted(monkey
 
 def test_a_quick_site_that_saves_nothing_does_not_keep_the_only_server(monkeypatch) -> None:
     """The trunk fails on each of its batches, and it tries for ever."""
-    forward = Passes._forward
+    forward = Computing._forward
 
-    async def failing(passes: Passes, granted: Granted, *args) -> TrunkPass:
+    async def failing(passes: Computing, granted: Granted, *args) -> TrunkPass:
         if granted.channel.peer == QUICK:
             raise DeclinedError("model-failed")
         return await forward(passes, granted, *args)
 
-    monkeypatch.setattr(Passes, "_forward", failing)
+    monkeypatch.setattr(Computing, "_forward", failing)
     job = Job(studies=(STUDIES,) * 3, trunk_servers=1)
     with slowed(monkeypatch, job, 1, "upload", all_but_the_first(2)) as alliance:
         assert longest_gap_s(alliance, "hospital-1", from_s=30, until_s=60) < 10
 
 
 def test_a_quick_site_that_saves_steps_again_has_the_only_server_back(monkeypatch) -> None:
-    forward = Passes._forward
+    forward = Computing._forward
 
-    async def failing_at_first(passes: Passes, granted: Granted, *args) -> TrunkPass:
+    async def failing_at_first(passes: Computing, granted: Granted, *args) -> TrunkPass:
         if granted.channel.peer == QUICK and alliance.world.now_s < 30:
             raise DeclinedError("model-failed")
         return await forward(passes, granted, *args)
 
-    monkeypatch.setattr(Passes, "_forward", failing_at_first)
+    monkeypatch.setattr(Computing, "_forward", failing_at_first)
     job = Job(studies=(STUDIES,) * 3, trunk_servers=1)
     with slowed(monkeypatch, job, 1, "upload", all_but_the_first(4)) as alliance:
         assert longest_gap_s(alliance, QUICK, from_s=45, until_s=60) < 2
@@ -300,7 +300,7 @@ def test_a_slow_site_trains_beside_a_busy_one_on_the_last_server_of_one_step(mon
 def test_steps_whose_graphs_are_dropped_are_saved_with_the_right_bits(monkeypatch) -> None:
     """The oracle computes every saved step itself, and counts the graphs that are alive."""
     repeats = list[str]()
-    monkeypatch.setattr(Passes, "_note_repeat", lambda _, hospital: repeats.append(hospital))
+    monkeypatch.setattr(Computing, "_note_repeat", lambda _, hospital: repeats.append(hospital))
     job = Job(studies=(6400, 960, 960, 960), trunk_servers=1)
     with slowed(monkeypatch, job, 2, "turn", all_but_the_first(1.5, from_s=8)) as alliance:
         alliance.world.run(lambda: alliance.world.now_s > 8)

@@ -30,6 +30,7 @@ from splitledger.trunk.aggregation.states import STANDBY_BYTES, States
 from splitledger.trunk.aggregation.sums import Sums
 from splitledger.trunk.aggregation.versions import Served, Versions
 from splitledger.trunk.passes.admission import Admission
+from splitledger.trunk.passes.computing import Computing
 from splitledger.trunk.passes.serving import Passes
 from tests.protocol.scripts import DIGEST, B, prepare, save, step
 from tests.simulation.model import Overflows, TrunkHashes
@@ -556,10 +557,11 @@ async def test_passes_whose_versions_were_pushed_out_do_not_queue_with_their_mem
     for _ in range(12):
         states.append(another_closes(server, states[-1]))
     admission, can_fetch = Admission(Budget(12, 1.0, 1, 1, 1), 10.0), asyncio.Event()
-    model, shares = mock.Mock(), mock.MagicMock()
-    parts = admission, versions, mock.Mock(), mock.Mock(), shares, mock.AsyncMock(), mock.Mock()
-    passes = Passes(T0, model, server.archive, mock.Mock(), *parts, mock.Mock(), mock.Mock(), None)
-    passes._pass_again = passes._infer = computed = mock.AsyncMock()
+    other = mock.Mock()
+    computing = Computing(other, admission, versions, other, other, other, None)
+    parts = admission, versions, other, other, mock.MagicMock(), mock.AsyncMock(), other, other
+    passes = Passes(T0, server.archive, other, *parts, computing, None)
+    computing._pass_again = computing._infer = computed = mock.AsyncMock()
     passes._require_caught_up = versions.prepare = mock.AsyncMock()  # and so none is at hand
 
     async def slowly(blob: Blob) -> bytes | None:

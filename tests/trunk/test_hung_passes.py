@@ -10,21 +10,21 @@ import pytest
 
 from splitledger.config.timing import FIRST_LEASE_S
 from splitledger.protocol.ports import DeclinedError
-from splitledger.trunk.passes.serving import Passes
+from splitledger.trunk.passes.computing import Computing
 from tests.trunk.lone import Lone, alone
 
 
-def passes_of(lease_s: float | None = None) -> Passes:
+def passes_of(lease_s: float | None = None) -> Computing:
     """Each piece of work takes as many seconds as its argument says."""
 
     async def run(function: object, takes_s: float) -> float:
         await (asyncio.sleep(takes_s) if takes_s < math.inf else asyncio.Future())
         return takes_s
 
-    fields = [each for each in dataclasses.fields(Passes) if each.name.startswith("_")]
+    fields = [each for each in dataclasses.fields(Computing) if each.name.startswith("_")]
     parts = {it.name: mock.Mock() for it in fields if it.default_factory is dataclasses.MISSING}
     parts["_admission"].budget.computing_s = 0.0
-    return Passes(**parts | {"_workers": mock.Mock(run=run), "_lease_s": lease_s})
+    return Computing(**parts | {"_workers": mock.Mock(run=run), "_lease_s": lease_s})
 
 
 @alone

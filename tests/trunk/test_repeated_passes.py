@@ -5,7 +5,7 @@ from unittest import mock
 
 import pytest
 
-from splitledger.trunk.passes import serving
+from splitledger.trunk.passes import computing
 
 
 async def there_and_back(second_features):
@@ -14,11 +14,11 @@ async def there_and_back(second_features):
     passes._forward.side_effect = [mock.Mock(features=each) for each in (b"first", second_features)]
     granted.payloads.upload_s = 0.0
     granted.channel.receive.side_effect = lambda _: granted.claim.drop_graph()
-    await serving.Passes._there_and_back(passes, granted, None, b"", 1)
+    await computing.Computing._there_and_back(passes, granted, None, b"", 1)
     return passes._forward.call_count
 
 
 def test_a_step_is_refused_if_its_second_pass_gives_other_features():
     assert asyncio.run(there_and_back(b"first")) == 2
-    with pytest.raises(serving.DeclinedError, match="model-failed"):
+    with pytest.raises(computing.DeclinedError, match="model-failed"):
         asyncio.run(there_and_back(b"other"))

@@ -1,6 +1,7 @@
 """The hospital. Start with `node.py`, which submits steps and applies those that the log saves.
 
 * One step: `attempt.py` takes it through a trunk server, which `servers.py` chooses.
+  `computing.py` is its pass, from the grant to the vote.
   `grants.py` has that server's grant ready. `link.py` says when it may use the link, how fast, and
   in how many stripes, which `stripes.py` moves.
 * Steps that keep failing: `refusals.py` says why, and `overruns.py` deals with a short lease.

@@ -8,21 +8,19 @@ import asyncio
 import traceback
 from dataclasses import dataclass, field
 
-from splitledger.concurrency import Signal, Waits, now_s, stop
+from splitledger.concurrency import Signal, Waits
 from splitledger.config.job import Job
 from splitledger.config.timing import timing
-from splitledger.hospital.boundary import Exchange, Parcel, begin_pass
+from splitledger.hospital.boundary import Parcel, begin_pass
+from splitledger.hospital.computing import Computing, Work
 from splitledger.hospital.grants import Granted, Grants
 from splitledger.hospital.home import HomeServer
-from splitledger.hospital.link import Crossing, Link
 from splitledger.hospital.servers import Servers
 from splitledger.hospital.store import Store
 from splitledger.protocol.entries import Refuse
-from splitledger.protocol.messages import Submission, Vote
 from splitledger.protocol.models import HospitalModel, HospitalPass
-from splitledger.protocol.points import reach
 from splitledger.protocol.ports import DeclinedError, LinkError, Workers, declined_if_non_finite
-from splitledger.protocol.steps import Reason, Step
+from splitledger.protocol.steps import Reason
 
 # After a step is declined for one of these, the next is better tried at another server.
 _SERVERS_FAULT: tuple[Reason, ...] = (
@@ -35,15 +33,9 @@ _SERVERS_FAULT: tuple[Reason, ...] = (
 
 
 @dataclass
-class Attempt:
-    step: Step
-    stamp: bytes  # stands for the studies that it reads
-    weights: bytes  # the hospital's, when it was submitted
-    private_version: int  # how many saved steps those hold
+class Attempt(Work):
     lease_s: float  # until it has a grant, which may have been asked for with another
-    loss: float = 0.0
     granted_s: float = 0.0
-    longest_stage_s: float = 0.0  # of its upload, its download, and its computing here
     is_decided: bool = False
     # Steps queue for grants in order, so that none holds a lease while an earlier one has none.
     next_may_ask: asyncio.Event = field(default_factory=asyncio.Event)
@@ -55,7 +47,7 @@ class Attempts:
     _model: HospitalModel
     _workers: Workers
     _store: Store
-    _link: Link
+    _computing: Computing
     _servers: Servers
     _grants: Grants
     _home: HomeServer
@@ -108,7 +100,7 @@ class Attempts:
         exchange, crossing = granted.exchange, granted.crossing
         try:
             async with asyncio.timeout_at(attempt.granted_s + attempt.lease_s + timing().silence_s):
-                await self._compute_and_vote(attempt, own, activations, exchange, crossing)
+                await self._computing.until_voted(attempt, own, activations, exchange, crossing)
         except TimeoutError:
             raise DeclinedError("lease-expired") from None
         self._servers.vacate(granted.server, crossing.were_slow, crossing.stripes > 0)
@@ -116,49 +108,3 @@ class Attempts:
         with self._waits.on("the ledger to decide a step"):
             async with exchange.bounded(attempt.lease_s):
                 await exchange.until_decided()
-
-    async def _compute_and_vote(
-        self,
-        attempt: Attempt,
-        own: HospitalPass,
-        activations: Parcel,
-        exchange: Exchange,
-        crossing: Crossing,
-    ) -> None:
-        step, link = attempt.step, self._link
-        exchange.of_studies(self._job.batch_studies(step.id.hospital, step.batch))
-        crossing.size_bytes = len(activations.data)
-
-        async def take_its_turn() -> None:
-            await link.until_its_turn(crossing)
-            exchange.pace(crossing.up_pace.bytes_s, link.queue_s)
-
-        submission = self._store.signer.signed(Submission(step, self._store.state.position))
-        await exchange.upload(activations, take_its_turn, submission)
-        link.note_sent(crossing)
-        features = await exchange.features()
-        link.note_uploaded(crossing, exchange.upload_s)
-        with declined_if_non_finite():
-            turning_s = now_s()
-            feature_gradient = await self._workers.run(own.turn, features)
-            head_s = now_s() - turning_s
-            async with self._link.downlink(crossing):
-                bytes_s = crossing.down_pace.bytes_s
-                activation_gradient = await exchange.turn_back(feature_gradient, bytes_s)
-            link.note_downloaded(crossing, exchange.download_s, is_empty=not activation_gradient)
-            downloaded_s = now_s()
-            gradient = await self._workers.run(own.finish, activation_gradient)
-        computing_s = head_s + now_s() - downloaded_s
-        attempt.longest_stage_s = max(exchange.upload_s, exchange.download_s, computing_s)
-        attempt.loss = own.loss
-        recording = asyncio.create_task(self._record(attempt, gradient))
-        try:  # the vote's line in the egress record is synced meanwhile
-            read = exchange.said.version, attempt.private_version
-            vote = Vote(step, *read, exchange.said.trunk_digest, self._store.digest(gradient))
-            await exchange.vote(self._store.signer.signed(vote), turn=lambda: recording)
-        finally:
-            await stop(recording)
-
-    async def _record(self, attempt: Attempt, gradient: bytes) -> None:
-        await self._store.record(attempt.step.id, gradient, attempt.stamp)
-        reach("hospital.recorded")

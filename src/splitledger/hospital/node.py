@@ -32,6 +32,7 @@ from splitledger.errors import (
 )
 from splitledger.hospital.attempt import Attempt, Attempts
 from splitledger.hospital.boundary import Boundary
+from splitledger.hospital.computing import Computing
 from splitledger.hospital.grants import Grants
 from splitledger.hospital.history import History
 from splitledger.hospital.home import HomeServer, LostVersionError, PrunedError
@@ -182,8 +183,9 @@ class Hospital:
             waits,
             job.staleness_steps >= job.in_flight,
         )
+        computing = Computing(job, workers, store, link)
         self._attempts = Attempts(
-            job, model, workers, store, link, servers, grants, home, changed, waits
+            job, model, workers, store, computing, servers, grants, home, changed, waits
         )
         recomputer = Recomputer(name, job, model, workers, boundary, home)
         self._rebuilder = Rebuilder(in_flight, state, recomputer, waits, self._withdraw_waivers)

@@ -61,7 +61,9 @@ from splitledger.trunk.membership.reserve import Reserve
 from splitledger.trunk.membership.room import Room
 from splitledger.trunk.membership.stranding import Stranding
 from splitledger.trunk.passes.admission import Admission
+from splitledger.trunk.passes.computing import Computing
 from splitledger.trunk.passes.proposals import Proposals
+from splitledger.trunk.passes.saving import Saving
 from splitledger.trunk.passes.serving import Passes
 from splitledger.trunk.passes.shares import ENTRY_BYTES, Shares
 from splitledger.trunk.passes.statistics import Statistics
@@ -152,20 +154,23 @@ class TrunkServer(Keeper):
         has_room = limit_bytes // striped_bytes >= min(2, self._most_passes)
         self._stripes = Stripes(messages.MOST_STRIPES if has_room else 0, ports.stripe_bytes)
         self._watch = Watch(archive)
+        saving = Saving(name, attachment, replicas, self._watch)
+        self._computing = Computing(
+            model, admission, versions, saving, self._statistics, ports.passes, job.lease_s
+        )
         self._passes = Passes(
             name,
-            model,
             archive,
             attachment,
             admission,
             versions,
-            replicas,
+            saving,
             proposals,
             shares,
             self._statistics,
             self._stripes,
             self._watch,
-            ports.passes,
+            self._computing,
             job.lease_s,
         )
         self._feeds = Feeds(
@@ -415,7 +420,7 @@ class TrunkServer(Keeper):
         own = Means(
             self._credits,
             self._most_passes,
-            self._passes.computing_s,
+            self._computing.computing_s,
             steps_behind=state.saved - self._versions.newest.steps,
             is_draining=peers.is_draining(self._name),
             coordinates=len(peers.ready) if peers.coordinator == self._name else 0,
@@ -425,7 +430,10 @@ class TrunkServer(Keeper):
 
     def _delays(self) -> messages.Delays:
         writing_s = max(self.archive.last_write_s, self.archive.disk_stall_s)
-        transfers_s, backward_s = self._peers.transfers.lately_s(), self._passes.backward.lately_s()
+        transfers_s, backward_s = (
+            self._peers.transfers.lately_s(),
+            self._computing.backward.lately_s(),
+        )
         return messages.Delays(self._pulse.waking_s, writing_s, transfers_s, backward_s)
 
     def _has_room(self) -> bool:

@@ -1,9 +1,11 @@
 """Runs steps for hospitals. A step meets the modules in this order:
 
 shares.py     how often one hospital may ask for things
-serving.py    the conversation with the hospital: forward, backward and the vote
+serving.py    the conversation with the hospital: from its ask to its vote
 admission.py  the memory that a pass holds, and its lease
 watch.py      ends a pass whose step is over, or whose server is cut off
+computing.py  the pass itself: forward and backward, with their payloads
 stripes.py    moves the activations and their gradient, on one connection or on several
+saving.py     keeps the gradient on several disks, and makes the `Save`
 proposals.py  proposes `Save` and `Seal`, or `Refuse`, until the log has decided
 """

@@ -7,9 +7,6 @@ the step ends in `Refuse`, and the log decides between the two.
 
 `train` follows the diagram in `protocol/messages.py` from top to bottom. `recompute` runs the same
 pass for a hospital that is scoring, measuring or rebuilding its weights, and saves nothing.
-
-A pass that waits for its hospital may be left with only its activations (`protocol/budget.py`). It
-then goes forward again, on the same version, which gives the same bits.
 """
 
 import asyncio
@@ -17,99 +14,66 @@ import contextlib
 import functools
 import logging
 from collections.abc import Callable
-from dataclasses import dataclass, field
-from typing import NamedTuple
+from dataclasses import dataclass
 
-from splitledger.concurrency import day_ahead_s, now_s, stop
+from splitledger.concurrency import day_ahead_s, now_s
 from splitledger.config.job import studies_in
 from splitledger.config.timing import (
     ANSWER_S,
-    FIRST_LEASE_S,
     KEEPALIVE_S,
     LONGEST_ASK_S,
     LONGEST_QUEUE_S,
-    USUAL_LEASE_S,
     timing,
 )
-from splitledger.monitoring.delays import BackwardPasses
-from splitledger.protocol.entries import Save
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.messages import (
-    ActivationGradient,
     Activations,
     Ask,
     Done,
-    FeatureGradient,
-    Features,
-    Measured,
     Miscomputed,
     Recompute,
     Redirect,
     Submission,
     Vote,
 )
-from splitledger.protocol.models import Buffer, Gradients, ModelError, TrunkModel, TrunkPass
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import (
-    Args,
     Channel,
     DeclinedError,
-    R,
-    Workers,
-    declined_if_non_finite,
 )
-from splitledger.protocol.steps import MOST_NUMBER, Blob, Step, StepId, microseconds
+from splitledger.protocol.steps import MOST_NUMBER, Step, StepId
 from splitledger.trunk.aggregation.states import OtherBitsError
-from splitledger.trunk.aggregation.versions import Served, Versions
+from splitledger.trunk.aggregation.versions import Versions
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.passes.admission import Admission, Granted
+from splitledger.trunk.passes.computing import Computing
 from splitledger.trunk.passes.proposals import Proposals
 from splitledger.trunk.passes.retired import RetiredHospitals
+from splitledger.trunk.passes.saving import Saving
 from splitledger.trunk.passes.shares import Shares
 from splitledger.trunk.passes.statistics import Statistics
 from splitledger.trunk.passes.stripes import Stripes
 from splitledger.trunk.passes.watch import Watch
-from splitledger.trunk.replicas.placement import Replicas
-from splitledger.trunk.replicas.teams import ROUNDS_A_TURN
 
 log = logging.getLogger(__name__)
-
-HUNG_TIMES = 20  # as long as such work has lately taken
-
-
-class _Kept(NamedTuple):
-    """What is left of a pass once its buffers are freed."""
-
-    version: int
-    version_steps: int
-    gradient: Blob
-    gradient_norm: float
-    shard: tuple[str, ...]
 
 
 @dataclass
 class Passes:
     _name: str
-    _model: TrunkModel
     _log: LogView
     _attachment: Attachment
     _admission: Admission
     _versions: Versions
-    _replicas: Replicas
+    _saving: Saving
     _proposals: Proposals
     _shares: Shares
     _statistics: Statistics
     _stripes: Stripes
     _watch: Watch
-    _workers: Workers
+    _computing: Computing
     _lease_s: float | None  # the job's
-    computing_s: float = 0.0  # what going forward or backward has lately taken, queueing included
-    repeated: int = 0  # the passes that have gone forward a second time
-    backward: BackwardPasses = field(default_factory=BackwardPasses)
-
-    _usual_s: dict[str, float] = field(default_factory=dict)  # the longest of late, by kind of work
-    _least_s: dict[str, float] = field(default_factory=dict)  # that it is given, likewise
 
     async def train(self, channel: Channel, ask: Ask) -> None:
         reach("trunk.asked")
@@ -162,13 +126,13 @@ class Passes:
             try:
                 studies = studies_in(step.batch, state.accounts[hospital].studies, state.batch_size)
                 async with memory.pop_all(), self._while_open(step.id):
-                    kept = await self._pass(granted, announced, step, studies)
+                    kept = await self._computing.train(granted, announced, step, studies)
                 reach("trunk.recorded")
                 lease = Lease(step, granted.expires_s)
                 with self._admission.awaiting_vote(granted):
                     async with self._while_open(step.id):
                         vote = await _receive_vote(channel, lease)
-                save = self._save_of(granted, kept, vote)
+                save = self._saving.save_of(granted, kept, vote)
                 if not self._log.state.is_from(hospital, save):
                     raise DeclinedError("forbidden")
             except Exception as error:  # of any kind, or the step would stay open for good
@@ -212,44 +176,6 @@ class Passes:
         """A hospital that has lost power never hangs up, and its next self needs the credit."""
         return self._watch.declining("fenced", once=lambda: self._log.state.is_over(step))
 
-    async def _pass(
-        self, granted: Granted, announced: Activations, step: Step, studies: int
-    ) -> _Kept:
-        """The large buffers are this function's locals, so they are gone before their grant is."""
-        activations = await self._receive_activations(granted, studies, announced)
-        served = self._versions.newest  # chosen as late as can be, to be the least stale
-        gradients, norm = await self._there_and_back(granted, served, activations, studies)
-        blob = Blob.gradient(step.id, gradients.trunk_digest)
-        said = ActivationGradient(served.version, blob.digest)
-        serial, turn = granted.channel.peer_serial, served.version // ROUNDS_A_TURN
-        sending = asyncio.create_task(granted.send_last(said, gradients.of_activations))
-        try:
-            # A server that is cut off would otherwise offer a replica to every other in turn.
-            async with self._watch.declining("not-ready", lambda: not self._attachment.is_in_touch):
-                shard = await self._replicas.keep_gradient(blob, gradients.of_trunk, serial, turn)
-            del gradients  # the trunk's lies in the workspace, which no download may keep
-            self._admission.release_workspace(granted)
-            await sending
-        finally:
-            await stop(sending)
-        return _Kept(served.version, served.steps, blob, norm, shard)
-
-    def _save_of(self, granted: Granted, kept: _Kept, vote: Vote) -> Save:
-        return Save(
-            step=vote.step,
-            server=self._name,
-            shard=kept.shard,
-            version=kept.version,
-            version_steps=kept.version_steps,
-            private_version=vote.private_version,
-            trunk_digest=kept.gradient.digest,
-            private_digest=vote.private_digest,
-            activation_bytes=granted.payloads.received_bytes,
-            gradient_bytes=granted.payloads.sent_bytes,
-            gradient_norm=kept.gradient_norm,
-            signature=vote.signature,
-        )
-
     async def recompute(self, channel: Channel, request: Recompute) -> None:
         """It needs no credit, as it makes nothing stale, and no lease, as it saves nothing."""
         is_retired = channel.peer in self._log.state.retired
@@ -265,7 +191,7 @@ class Passes:
             while True:
                 async with self._admission.admit(channel) as granted:
                     if not self._versions.would_queue(request.version, not request.backward):
-                        return await self._recompute(granted, request, statistics)
+                        return await self._computing.recompute(granted, request, statistics)
                 await self._versions.until_remade()
         except OtherBitsError as error:  # the newer versions need not depend on that round
             log.error("refuses %s an old version of the trunk. %s", channel.peer, error)
@@ -278,132 +204,6 @@ class Passes:
     @functools.cached_property
     def _retired(self) -> RetiredHospitals:
         return RetiredHospitals(self._log)
-
-    async def _recompute(self, granted: Granted, request: Recompute, statistics: bytes) -> None:
-        """Its copy of the weights is a local, and so is gone before its grant is."""
-        if request.backward:
-            served = await self._versions.served_at(request.version)
-            await self._pass_again(granted, served, request.studies)
-        else:
-            served = await self._versions.to_score_on(granted.channel.peer, request.version)
-            run = self._measure if request.measures else self._infer
-            await run(granted, served, request, statistics)
-
-    async def _pass_again(self, granted: Granted, served: Served, studies: int) -> None:
-        activations = await self._receive_activations(granted, studies)
-        gradients, norm = await self._there_and_back(granted, served, activations, studies)
-        said = ActivationGradient(served.version, gradients.trunk_digest, norm)
-        activation_gradient = gradients.of_activations
-        del gradients
-        self._admission.release_workspace(granted)
-        await granted.send_last(said, activation_gradient)
-
-    async def _measure(
-        self, granted: Granted, served: Served, request: Recompute, so_far: bytes
-    ) -> None:
-        activations = await self._receive_activations(granted, request.studies)
-        await self._admission.take_workspace(granted)
-        statistics = await self._compute(self._model.measure, served.weights, activations, so_far)
-        self._admission.release_workspace(granted)
-        named = self._statistics.remember(granted.channel.peer, statistics, request.statistics)
-        await granted.channel.send(Measured(named))
-
-    async def _infer(
-        self, granted: Granted, served: Served, request: Recompute, statistics: bytes
-    ) -> None:
-        activations = await self._receive_activations(granted, request.studies)
-        await self._admission.take_workspace(granted)
-        features = await self._compute(self._model.infer, served.weights, activations, statistics)
-        self._admission.release_workspace(granted)
-        with granted.hospitals_turn():
-            await granted.channel.send(Features(), features)
-
-    async def _receive_activations(
-        self, granted: Granted, studies: int, announced: Activations | None = None
-    ) -> Buffer:
-        """Sends the grant first, unless the activations have been `announced` already."""
-        cut, announced = self._model.cut, announced or await granted.announced()
-        size_bytes = studies * cut.activation_bytes - announced.spared_bytes
-        if not cut.may_weigh(studies, size_bytes):
-            raise DeclinedError("forbidden")
-        room = self._model.room(size_bytes)
-        with granted.hospitals_turn():
-            activations = await granted.payloads.receive(size_bytes, room)
-        if len(cut.split(activations)) != studies:
-            raise DeclinedError("forbidden")
-        reach("trunk.received")
-        return activations
-
-    async def _forward(self, granted: Granted, served: Served, activations: Buffer) -> TrunkPass:
-        await self._admission.take_workspace(granted)
-        return await self._compute(self._model.forward, served.weights, activations)
-
-    async def _there_and_back(
-        self, granted: Granted, served: Served, activations: Buffer, studies: int
-    ) -> tuple[Gradients, float]:
-        """Returns the gradients and the norm of the trunk's. The pass then has a workspace."""
-        channel, said = granted.channel, Features(microseconds(granted.payloads.upload_s))
-        # This list has the only reference to the graph, so emptying it frees the workspace.
-        graph = [await self._forward(granted, served, activations)]
-        granted.claim.drop_graph, features = graph.clear, graph[0].features
-        try:
-            with granted.hospitals_turn():
-                await channel.send(said, features)
-                reach("trunk.forwarded")
-                granted.payloads.wish = await channel.receive(FeatureGradient)
-                pulled = await channel.receive_payload(studies * self._model.cut.feature_bytes)
-        finally:
-            granted.claim.drop_graph = None
-        if not graph:
-            self._note_repeat(channel.peer)
-            graph.append(await self._forward(granted, served, activations))
-            if graph[0].features != features:  # so the hospital's gradient is of another pass
-                log.warning("refuses a step, as the trunk gave other features the second time")
-                raise DeclinedError("model-failed")
-        began_s = now_s()
-        gradients = await self._compute(graph[0].finish, pulled)
-        self.backward.note(began_s)
-        reach("trunk.backwarded")
-        return gradients, graph[0].gradient_norm
-
-    def _note_repeat(self, hospital: str) -> None:
-        self.repeated += 1
-        if self.repeated.bit_count() == 1:  # ever more seldom
-            log.info(
-                "computes a pass of %s again, as other passes needed its memory while the hospital "
-                "was late (%d such passes so far)",
-                hospital,
-                self.repeated,
-            )
-
-    async def _compute(self, function: Callable[[*Args], R], *args: *Args) -> R:
-        """Work that hangs is given up without waiting for the lease, which may be minutes.
-
-        It may only have been slow, so all such work is then given twice as long.
-        """
-        began_s, kind = now_s(), function.__name__
-        usual_s, least_s = self._usual_s.get(kind), self._least_s.get(kind, USUAL_LEASE_S)
-        first_s = max(FIRST_LEASE_S, self._lease_s or 0)
-        longest_s = first_s if usual_s is None else max(least_s, HUNG_TIMES * usual_s)
-        try:
-            with declined_if_non_finite():
-                async with asyncio.timeout(longest_s):
-                    return await self._workers.run(function, *args)
-        except TimeoutError:
-            log.warning("gives up a pass, which has been computing for %.0f s", longest_s)
-            self._least_s[kind] = 2 * least_s
-            raise DeclinedError("not-ready") from None
-        except ModelError as error:
-            log.warning("the trunk fails in a pass (%s)", error)
-            raise DeclinedError("model-failed") from None
-        finally:
-            took_s, budget = now_s() - began_s, self._admission.budget
-            # It falls slowly, or a starved server would take all its credits after each lull.
-            self.computing_s += (took_s - self.computing_s) / (
-                4 if took_s > self.computing_s else 16
-            )
-            budget.computing_s += (took_s - budget.computing_s) / 4
-            self._usual_s[kind] = max(took_s, 0.9 * self._usual_s.get(kind, 0.0))
 
     async def _require_caught_up(self, has_read_enough: Callable[[], bool]) -> None:
         """The hospital may have heard from a server that has read more of the log than this one."""

@@ -1,0 +1,80 @@
+"""The bytes and the arithmetic of a step that has been granted, up to its vote."""
+
+import asyncio
+from dataclasses import dataclass, field
+
+from splitledger.concurrency import now_s, stop
+from splitledger.config.job import Job
+from splitledger.hospital.boundary import Exchange, Parcel
+from splitledger.hospital.link import Crossing, Link
+from splitledger.hospital.store import Store
+from splitledger.protocol.messages import Submission, Vote
+from splitledger.protocol.models import HospitalPass
+from splitledger.protocol.points import reach
+from splitledger.protocol.ports import Workers, declined_if_non_finite
+from splitledger.protocol.steps import Step
+
+
+@dataclass
+class Work:
+    step: Step
+    stamp: bytes  # stands for the studies that it reads
+    weights: bytes  # the hospital's, when it was submitted
+    private_version: int  # how many saved steps those hold
+    loss: float = field(default=0.0, init=False)
+    # Of its upload, its download, and its computing here.
+    longest_stage_s: float = field(default=0.0, init=False)
+
+
+@dataclass
+class Computing:
+    _job: Job
+    _workers: Workers
+    _store: Store
+    _link: Link
+
+    async def until_voted(
+        self,
+        work: Work,
+        own: HospitalPass,
+        activations: Parcel,
+        exchange: Exchange,
+        crossing: Crossing,
+    ) -> None:
+        step, link = work.step, self._link
+        exchange.of_studies(self._job.batch_studies(step.id.hospital, step.batch))
+        crossing.size_bytes = len(activations.data)
+
+        async def take_its_turn() -> None:
+            await link.until_its_turn(crossing)
+            exchange.pace(crossing.up_pace.bytes_s, link.queue_s)
+
+        submission = self._store.signer.signed(Submission(step, self._store.state.position))
+        await exchange.upload(activations, take_its_turn, submission)
+        link.note_sent(crossing)
+        features = await exchange.features()
+        link.note_uploaded(crossing, exchange.upload_s)
+        with declined_if_non_finite():
+            turning_s = now_s()
+            feature_gradient = await self._workers.run(own.turn, features)
+            head_s = now_s() - turning_s
+            async with self._link.downlink(crossing):
+                bytes_s = crossing.down_pace.bytes_s
+                activation_gradient = await exchange.turn_back(feature_gradient, bytes_s)
+            link.note_downloaded(crossing, exchange.download_s, is_empty=not activation_gradient)
+            downloaded_s = now_s()
+            gradient = await self._workers.run(own.finish, activation_gradient)
+        computing_s = head_s + now_s() - downloaded_s
+        work.longest_stage_s = max(exchange.upload_s, exchange.download_s, computing_s)
+        work.loss = own.loss
+        recording = asyncio.create_task(self._record(work, gradient))
+        try:  # the vote's line in the egress record is synced meanwhile
+            read = exchange.said.version, work.private_version
+            vote = Vote(step, *read, exchange.said.trunk_digest, self._store.digest(gradient))
+            await exchange.vote(self._store.signer.signed(vote), turn=lambda: recording)
+        finally:
+            await stop(recording)
+
+    async def _record(self, work: Work, gradient: bytes) -> None:
+        await self._store.record(work.step.id, gradient, work.stamp)
+        reach("hospital.recorded")
