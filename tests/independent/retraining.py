@@ -1,7 +1,7 @@
 """Trains again from the seed: one saved step after another, in one thread, in the log's order.
 
 It borrows the layers and the optimisers from `learning/`. Which weights a step reads, how it is
-weighed and how a round is summed are worked out here, from docs/explanation/protocol.md. It always
+weighed and how a round is summed are worked out here, from journal/step-in-detail.md. It always
 computes with whole tensors, and works out for itself what a sparse cut should have sent of them.
 """
 
