@@ -154,9 +154,8 @@ def test_a_label_of_a_dataset_keeps_its_noise_when_the_findings_change_places(ho
     """If it took that of another label, two answers that differ would show that the labels do."""
 
     def said(*findings: str) -> np.ndarray:
-        job = job_of(
-            findings, Scans(dataset=f"{__name__}:labelled_by_{how}", one_study_per_patient=True)
-        )
+        scans = Scans(dataset=f"{__name__}:labelled_by_{how}", one_study_per_patient=True)
+        job = job_of(findings, replace(scans, one_answer=findings))
         job = replace(job, studies=(58,), privacy=Privacy(label_epsilon=0.1))
         studies = open_studies(job, NAME)
         job = job.counting({NAME: studies.training_count})
