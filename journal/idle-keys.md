@@ -49,5 +49,4 @@ check found that the first way to see the disk keys included a measured duration
 On release 0.4.0, 81 of the table's 187 tests fail. A few of those fail only because their key is new, or because that release's
 `baseline` built the network later.
 
-Two limits remain. `submit` takes the paths in a job's `[scans]` with a warning, since the same file serves `run`. And `provision` gives a
-real hospital none of the keys that turn a check off, which only that hospital may set.
+One limit remains. `submit` takes the paths in a job's `[scans]` with a warning, since the same file serves `run`.

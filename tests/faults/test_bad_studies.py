@@ -68,7 +68,8 @@ def test_a_hospital_blames_its_studies_only_if_they_are_at_fault(tmp_path: Path)
 
 
 def test_a_rebuild_from_changed_studies_names_the_step(tmp_path: Path) -> None:
-    with pytest.raises(FatalError, match=rf"hospital-0/1/\d+ \(batch {BAD_BATCH}\) now gives"):
+    said = rf"hospital-0/1/\d+ \(batch {BAD_BATCH}\), which trunk-\d computed, now gives"
+    with pytest.raises(FatalError, match=said):
         train(tmp_path, "changed", event(0.8, "wipe", "hospital-0"))
 
 
@@ -78,7 +79,7 @@ def spoil(how: str) -> None:
     from splitledger.learning.hospital import BottomAndHead
     from splitledger.learning.studies import Batch
 
-    read, times_spoilt = BottomAndHead.read, 0
+    read, times_spoilt = BottomAndHead._as_trained, 0
 
     async def diverged(self: Exchange) -> memoryview:
         return np.full(len(await features(self)) // 4, 1e30, np.float32).data.cast("B")
@@ -87,9 +88,9 @@ def spoil(how: str) -> None:
         features, Exchange.features = Exchange.features, diverged
         return
 
-    def spoilt(self: BottomAndHead, batch: int) -> Batch:
+    def spoilt(self: BottomAndHead, true: Batch, batch: int) -> Batch:
         nonlocal times_spoilt
-        scans, labels = read(self, batch)
+        scans, labels = read(self, true, batch)
         if batch != BAD_BATCH or (how.endswith("-once") and times_spoilt):
             return Batch(scans, labels)
         times_spoilt += 1
@@ -98,7 +99,7 @@ def spoil(how: str) -> None:
         # A label that is NaN is only missing.
         return Batch(scans, 1 - labels if how == "changed" else labels + float("inf"))
 
-    BottomAndHead.read = spoilt
+    BottomAndHead._as_trained = spoilt
 
 
 if __name__ == "__main__":

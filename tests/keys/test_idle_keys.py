@@ -28,11 +28,11 @@ IDLE = OWN | rates(0.1, *PARTS)
 SAID = "`training.trunk_learning_rate` would have no effect, because the network brings its own"
 
 
-def provisioned(home: Path, root: Path, keys: dict) -> QueueReplica:
+def provisioned(home: Path, root: Path, keys: dict, is_trial: bool = True) -> QueueReplica:
     hosts = "\n".join(f'{name} = "localhost"' for name in ("trunk-0", *MEMBERS))
     job_file = write_keys(home / "first.toml", keys | {"trunk_servers": 1})
     (alliance := home / "alliance.toml").write_text(f'job = "{job_file}"\n[hosts]\n{hosts}')
-    provision(alliance, RunFolder(root), is_trial=True)
+    provision(alliance, RunFolder(root), is_trial)
     return QueueReplica(RunFolder(root).node_file(OPERATOR))
 
 
@@ -122,3 +122,10 @@ def test_the_defaults_that_our_own_copy_spells_out_are_not_taken_as_set(home) ->
 def test_no_example_has_a_key_that_is_idle_with_any_network(path: Path) -> None:
     if "studies" in path.read_text():
         refuse_idle_keys(load_job(path), path, Traits())
+
+
+def test_a_real_alliance_refuses_a_key_that_only_a_hospital_may_set(home, tmp_path) -> None:
+    keys = FOLDER | {"scans.skip_missing_files": True}
+    with pytest.raises(BadInputError, match=r"`scans\.skip_missing_files` would have no effect"):
+        provisioned(home, tmp_path / "refused", keys, is_trial=False)
+    assert not (tmp_path / "refused").exists()

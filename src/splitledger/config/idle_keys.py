@@ -73,6 +73,14 @@ def refuse_keys_of_one_machine(job: Job, job_file: Path) -> None:
     _refuse(job, idle, f"{job_file}: ")
 
 
+def refuse_keys_of_a_hospital(job: Job, job_file: Path, own: Collection[str]) -> None:
+    """For `provision` of a real alliance, which puts none of a hospital's `own` keys into a kit."""
+    why = "it turns a check off, which only a hospital may do"
+    fix = "Remove the key, and ask each hospital to set it under `[scans]` in its node file."
+    given = _changed(job.scans) if job.scans else ()
+    _refuse(job, (_Idle(f"scans.{key}", why, fix) for key in given if key in own), f"{job_file}: ")
+
+
 def refuse_other_scans(job: Job, job_file: Path, provisioned: Scans | None) -> None:
     """For `submit`. Hospitals were given the first job's `[scans]`, and are sent no later one.
 

@@ -21,7 +21,12 @@ from splitledger.config.alliance import Alliance, load_alliance
 from splitledger.config.chosen import Machine
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
-from splitledger.config.idle_keys import Traits, refuse_idle_keys, refuse_keys_of_one_machine
+from splitledger.config.idle_keys import (
+    Traits,
+    refuse_idle_keys,
+    refuse_keys_of_a_hospital,
+    refuse_keys_of_one_machine,
+)
 from splitledger.config.job import Job, difference
 from splitledger.config.network import STAND_IN
 from splitledger.config.node import Member, NodeConfig, role_of, split_address
@@ -60,6 +65,7 @@ def provision(
     job = as_begun(job, Path(alliance.job), earlier.chosen if earlier else None)
     _check_folder(folder, job, alliance)
     if not is_trial:
+        refuse_keys_of_a_hospital(job, Path(alliance.job), RISKS_IN_SCANS)
         check_layout(alliance_file, alliance, job, folder, gone)
     job = tried(job, Path(alliance.job), alliance.server_machine, is_new=earlier is None)
     code = _same_code(folder, job, alliance)
