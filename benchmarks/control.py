@@ -39,6 +39,7 @@ from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import Credentials
 from splitledger.ledger.client import EtcdLedger
 from splitledger.ledger.member.process import run_member
+from splitledger.monitoring.cores import Cores
 from splitledger.process import dying_with_us
 from splitledger.protocol.entries import Begin
 from splitledger.storage.blobs import BlobFiles, BlobStore
@@ -95,6 +96,7 @@ async def serve(folder: RunFolder, name: str, _rate: float) -> None:
         passes=Inline(),
         rounds=Inline(),
         waits=waits,
+        busy_share=Cores().busy_share,
     )
     await TrunkServer(
         name, config.run, folder.job(), TERMS, TrunkHashes(Overflows()), 4, ports

@@ -21,6 +21,7 @@ from splitledger.identity.credentials import Credentials
 from splitledger.learning.network.approval import require_code
 from splitledger.ledger.client import EtcdLedger, members_nearest_first
 from splitledger.ledger.succession import until_replaced
+from splitledger.monitoring.cores import Cores
 from splitledger.outcomes import Flag, is_raised, tell_parent
 from splitledger.process import ThreadWorkers, live_in
 from splitledger.protocol.budget import holds_a_pass, left_by_rounds
@@ -304,6 +305,7 @@ async def _live(
                 vouch=lambda: tell_parent(Flag.CHECKED),
                 is_room_reserved=is_room_reserved,
                 note_starting=lambda: tell_parent(Flag.STARTING),
+                busy_share=Cores().busy_share,
             )
             server = make(ports)
             archive = server.archive

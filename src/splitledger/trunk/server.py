@@ -272,6 +272,7 @@ class TrunkServer(Keeper):
             self._peers.slowness,
             self._peers.stragglers,
             _has_long_passes=self._job.has_long_passes,
+            _busy_share=self._ports.busy_share,
         )
         await race(
             self.archive.until(lambda: self._state.elections != election),

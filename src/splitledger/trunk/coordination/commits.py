@@ -1,8 +1,11 @@
 """Writes all servers' `Save` and `Seal` entries to the ledger, in *group commits*.
 
-Every write costs the ledger five syncs and wakes every server, so the writes are rationed. While
+Every write costs the ledger four syncs and wakes every server, so the writes are rationed. While
 few steps run, the ration is not used up. Each entry is then written as soon as it comes, even if
 earlier writes are still under way. Under load, the entries gather until the next write is due.
+
+That is within a few milliseconds while cores are idle, as a write then takes nothing from a step.
+Once the cores are full, the writes move as far apart as the quickest hospital can bear.
 
 A `Seal` counts only after the decisions of its hospital's earlier steps. So it is kept here until
 those are in the log, or go before it in the same write.
@@ -17,7 +20,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 
 from splitledger.concurrency import Ration, Signal, now_s, race
-from splitledger.config.timing import COMMIT_S_A_SERVER, FEW_STEPS, LONGEST_COMMIT_S
+from splitledger.config.timing import COMMIT_S_A_SERVER, FEW_STEPS, LONGEST_COMMIT_S, LOOK_S
 from splitledger.protocol.entries import GroupCommit, Save, Seal
 from splitledger.protocol.steps import StepId
 from splitledger.trunk.log.archive import LogView
@@ -25,24 +28,24 @@ from splitledger.trunk.log.reader import LogReader
 
 MOST_ENTRIES = 512  # in a group commit
 WRITES_AT_ONCE = 4
-WRITES_A_STEP = 2 * FEW_STEPS  # in the time that a step takes
-WRITES_A_BUSY_STEP = 5
+WRITES_IN_A_BURST = 2 * FEW_STEPS
+WRITES_A_STEP = 10  # at least, while a step is in flight. It waits for two of them.
+IDLE_SHARE, FULL_SHARE = 0.5, 0.8  # of the cores that are busy
 
 
-def commit_every_s(step_s: float, servers: int, are_busy: bool) -> float:
-    """Returns the time between two writes under load, if a step holds its credit for `step_s`.
-
-    While the servers `are_busy`, a hospital that heard sooner would only wait longer for a credit.
-    """
-    writes = WRITES_A_BUSY_STEP if are_busy else WRITES_A_STEP
-    return min(LONGEST_COMMIT_S, max(step_s / writes, COMMIT_S_A_SERVER * servers))
+def commit_every_s(servers: int, step_s: float, busy_share: float) -> float:
+    """Returns the time between two writes, if the quickest steps are in flight for `step_s`."""
+    shortest_s = min(LONGEST_COMMIT_S, COMMIT_S_A_SERVER * servers)
+    longest_s = min(LONGEST_COMMIT_S, max(shortest_s, step_s / WRITES_A_STEP))
+    fullness = min(1.0, max(0.0, (busy_share - IDLE_SHARE) / (FULL_SHARE - IDLE_SHARE)))
+    return shortest_s * math.pow(longest_s / shortest_s, fullness)
 
 
 @dataclass
 class Commits:
     _log: LogView
     _reader: LogReader
-    _every_s: Callable[[], float]
+    _busy_share: Callable[[], float]  # of this machine's cores, since it was last called
 
     def __post_init__(self) -> None:
         self._state = self._log.state
@@ -51,12 +54,14 @@ class Commits:
         self._under_way: set[Save | Seal] = set()
         self._unanswered_since_s = math.inf
         self._has_failed = False  # so an empty write must show that the ledger takes them again
-        self._ration = Ration(WRITES_A_STEP)
+        self._ration = Ration(WRITES_IN_A_BURST)
+        self._every_s = 0.0
         self._gathering = asyncio.Lock()
         self._changed = Signal()
 
     async def run(self) -> None:
-        await race(self._watch_the_log(), *(self._write() for _ in range(WRITES_AT_ONCE)))
+        writers = (self._write() for _ in range(WRITES_AT_ONCE))
+        await race(self._keep_pacing(), self._watch_the_log(), *writers)
 
     def add(self, entries: Iterable[Save | Seal]) -> None:
         for entry in entries:
@@ -78,11 +83,24 @@ class Commits:
         """For how long it has been writing without reading any write back."""
         return max(0.0, now_s() - self._unanswered_since_s)
 
+    async def _keep_pacing(self) -> None:
+        """Times the steps by the log, from how many the quickest hospital has had saved."""
+        state, step_s, busy_share = self._state, 0.0, 0.0
+        while True:
+            servers = len(state.roster.at("serving", "draining"))
+            self._every_s = commit_every_s(max(1, servers), step_s, busy_share)
+            before = {name: account.batches.saved for name, account in state.accounts.items()}
+            began_s = now_s()
+            await asyncio.sleep(2 * LOOK_S)
+            most = max(state.accounts[name].batches.saved - saved for name, saved in before.items())
+            step_s = state.in_flight * (now_s() - began_s) / most if most else 0.0
+            busy_share = self._busy_share()
+
     async def _write(self) -> None:
         while True:
             async with self._gathering:
                 await self._changed.until(self._has_work)
-                await self._ration.take(self._every_s())
+                await self._ration.take(self._every_s)
                 if not self._has_work():
                     continue
                 entries, self._has_failed = self._take_entries(), False

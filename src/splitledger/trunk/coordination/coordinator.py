@@ -44,7 +44,7 @@ from splitledger.protocol.scheduler import Scheduler
 from splitledger.protocol.stragglers import SYMPTOMS, Judge
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.coordination.attendance import Attendance
-from splitledger.trunk.coordination.commits import Commits, commit_every_s
+from splitledger.trunk.coordination.commits import Commits
 from splitledger.trunk.coordination.election import strength
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
@@ -66,6 +66,7 @@ class Coordinator:
     _slowness: Slowness = field(default_factory=Slowness)  # by its predecessor's last heartbeat
     _stragglers: Stragglers = field(default_factory=Stragglers)  # likewise, until it has judged
     _has_long_passes: bool = False
+    _busy_share: Callable[[], float] = lambda: 0.0  # as in `ServerPorts`
 
     def __post_init__(self) -> None:
         self._state = state = self._archive.state
@@ -78,7 +79,7 @@ class Coordinator:
         self._posts: dict[str, Callable[[Heartbeat | Credits], None]] = {}
         self._heard: dict[str, Report] = {}  # the last from each live server
         self._silences: collections.Counter[str] = collections.Counter()  # in looks
-        self._commits = Commits(self._archive, self._reader, self._commit_every_s)
+        self._commits = Commits(self._archive, self._reader, self._busy_share)
         self._has_news = False  # for the scheduler
         self._reported = Signal()
 
@@ -193,11 +194,6 @@ class Coordinator:
             answers[asked_at][request.ticket] = server
         for asked_at, servers in answers.items():
             self._post(asked_at, Credits(servers))
-
-    # Group commits.
-
-    def _commit_every_s(self) -> float:
-        return commit_every_s(self._scheduler.step_s, len(self._heard), self._scheduler.are_busy)
 
     # Heartbeats.
 

@@ -1,0 +1,27 @@
+"""Measures how busy the cores are on which this process may run, whoever keeps them busy."""
+
+import os
+import time
+
+import psutil
+
+from splitledger.control_groups import core_quotas
+
+
+class Cores:
+    def __init__(self) -> None:
+        self._allowed = os.sched_getaffinity(0)
+        self._usable = min([len(self._allowed), *core_quotas()])
+        self._looked_s, self._busy_s = time.monotonic(), self._read_busy_s()
+
+    def busy_share(self) -> float:
+        """Returns a share from 0 to 1, of the time since the last call."""
+        looked_s, busy_s = self._looked_s, self._busy_s
+        self._looked_s, self._busy_s = time.monotonic(), self._read_busy_s()
+        share = (self._busy_s - busy_s) / (self._usable * (self._looked_s - looked_s))
+        return min(1.0, max(0.0, share))
+
+    def _read_busy_s(self) -> float:
+        times = enumerate(psutil.cpu_times(percpu=True))
+        own = (of for core, of in times if core in self._allowed)
+        return sum(of.user + of.nice + of.system + of.irq + of.softirq + of.steal for of in own)
