@@ -138,6 +138,7 @@ async def run_nodes(folder: RunFolder, names: list[str], rate: float) -> None:
 def alliance(job: Job, folder: RunFolder, rate: float) -> Iterator[dict[str, list[int]]]:
     """Yields the IDs of its processes, by role."""
     write_toml(folder.job_file, job)
+    make_folder(folder.launcher)  # or the members would keep calling a `serve` that is not there
     authorities = Authorities.found(folder.authorities)
     for name in (*job.nodes, OPERATOR):
         authorities.issue(name, folder.credentials(name), [HOST])

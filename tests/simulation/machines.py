@@ -128,6 +128,7 @@ class Machine:
         self.name, self.host = name, host
         self.is_server = name.startswith("trunk")
         self.credits = alliance.shape.credits
+        self.busy_share = 1.0  # of its cores. With idle ones there are more commits to simulate.
         self.passes = lambda process: FakeWorkers(process, self, alliance.shape.compute_s)
         self.disk = Disk(alliance.world, alliance.shape.sync_s)
         self.mirror = Disk(alliance.world, alliance.shape.sync_s)
@@ -295,6 +296,7 @@ class Machine:
             can_be_dialled=lambda: self.has_a_valid_certificate,
             zones=self.zones,
             stripe_bytes=STRIPE_BYTES,
+            busy_share=lambda: self.busy_share,
         )
         model = TrunkHashes(alliance.overflows, functools.partial(self._oracle.began, process))
         hosts = {server: shape.host_of(server) for server in shape.job.servers}
