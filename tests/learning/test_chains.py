@@ -19,8 +19,8 @@ from splitledger.errors import BadInputError
 from splitledger.learning import draws
 from splitledger.learning.chains import layers
 from splitledger.learning.chains.layers import kernel
-from splitledger.learning.chains.rectified import join_first_layers
-from splitledger.learning.chains.routing import giving_up, reroute_layers, using_chains
+from splitledger.learning.chains.routing import reroute_layers, using_chains
+from splitledger.learning.chains.sequences import BottomRun
 from splitledger.learning.products import reroute_products
 from splitledger.learning.terms import fingerprint
 from splitledger.learning.trunk import Trunk
@@ -247,8 +247,11 @@ def test_joining_a_bottoms_first_layers_changes_no_bit(channels: int, layout: An
             nn.Sequential(nn.Conv2d(3, channels, 3, 2, 1), nn.ReLU()), nn.Identity()
         )
 
-    def step(bottom: nn.Module, again: bool = False) -> list[Tensor]:
-        output, weights = bottom(scans), [*bottom.parameters()]
+    def step(joins: bool, again: bool = False) -> list[Tensor]:
+        bottom = layers_apart()
+        output = BottomRun()(bottom, scans) if joins else bottom(scans)
+        assert (output.grad_fn.name() == "ConvolutionReluBackward") == joins
+        weights = [*bottom.parameters()]
         pulled = torch.empty_like(output).copy_(drawn(output.shape))
         pulled.masked_fill_(output == 0, torch.nan)  # which a ReLU throws away
         if again:
@@ -257,21 +260,18 @@ def test_joining_a_bottoms_first_layers_changes_no_bit(channels: int, layout: An
         return [output.detach(), *torch.autograd.grad(output, weights, pulled)]
 
     scans = drawn((3, 3, 50, 61)).contiguous(memory_format=layout)
-    join_first_layers(joined := layers_apart())
     with using_chains():
-        assert joined(scans).grad_fn.name() == "ConvolutionReluBackward"
         for lanes, _ in PATHS:
             kernel().limit_lanes(lanes)
-            assert bits(step(joined)) == bits(step(layers_apart()))
-        torch.testing.assert_close(step(joined, again=True), step(layers_apart(), again=True))
+            assert bits(step(joins=True)) == bits(step(joins=False))
+        torch.testing.assert_close(step(True, again=True), step(False, again=True))
 
 
 def test_a_hook_still_sees_what_lies_between_a_convolution_and_its_relu() -> None:
     bottom, seen = nn.Sequential(nn.Conv2d(1, 8, 3), nn.ReLU()), []
     bottom[0].register_forward_hook(lambda _, __, output: seen.append(output.min()))
-    join_first_layers(bottom)
     with using_chains():
-        bottom(drawn((2, 1, 9, 9)))
+        BottomRun(is_tiled=True)(bottom, drawn((2, 1, 9, 9)))
     assert seen[0] < 0
 
 
@@ -284,18 +284,3 @@ def test_a_trunk_writes_the_same_gradient_over_activations_that_it_is_given() ->
         found.append([*map(bytes, inner.backward(inner.features))])
         assert (activations == found[-1][0]) == may_overwrite
     assert found[0] == found[1]
-
-
-@pytest.mark.parametrize("is_first", [False, True])
-def test_inputs_are_not_overwritten_while_another_layer_needs_them(is_first: bool) -> None:
-    def gradients(may_overwrite: bool) -> bytes:
-        inputs = drawn((2, 9, 9, 4)).movedim(-1, 1).requires_grad_()
-        weight, scale = drawn((4, 4, 3, 3)).requires_grad_(), drawn((1,)).requires_grad_()
-        spare = giving_up(inputs if may_overwrite else None)
-        ways = [lambda: torch.conv2d(inputs, weight, padding=1), lambda: inputs * scale.exp()]
-        output = sum(way() for way in ways[:: 1 if is_first else -1]).square().sum()
-        with spare:
-            return bits([*torch.autograd.grad(output, [inputs, weight, scale])])
-
-    with using_chains():
-        assert gradients(may_overwrite=True) == gradients(may_overwrite=False)

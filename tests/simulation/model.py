@@ -10,9 +10,11 @@ from collections.abc import Callable
 
 from splitledger.config.job import Job
 from splitledger.protocol.models import (
+    Arriving,
     Buffer,
     Cut,
     Gradients,
+    Making,
     Measure,
     NonFiniteError,
     RoundFacts,
@@ -70,6 +72,21 @@ class HospitalHashPass:
         self.activations = memoryview(
             _tensor(ACTIVATIONS, CUT.activation_bytes, studies, self._so_far)
         )
+
+    def leaving(self) -> tuple[memoryview, Making]:
+        """What has not been made yet is private, so that it would be noticed on a wire."""
+        whole, study_bytes = self.activations, CUT.activation_bytes
+        unmade = memoryview(bytearray(PRIVATE.ljust(16) * (len(whole) // 16)))
+
+        def making() -> Making:
+            for end in (*range(8 * study_bytes, len(whole), 8 * study_bytes), len(whole)):
+                unmade[:end] = whole[:end]
+                yield end
+
+        return unmade, making()
+
+    def arriving(self, into: memoryview) -> Arriving:
+        return lambda _: None
 
     def turn(self, features: Buffer) -> bytes:
         self._so_far = self._overflows.check(mix(self._so_far, _value(features)))
@@ -155,7 +172,7 @@ class TrunkHashPass:
         gradient = self._overflows.check(mix(self._so_far, _value(feature_gradient)))
         return memoryview(_tensor(b"BACK", CUT.activation_bytes, self._studies, gradient)), gradient
 
-    def finish(self, feature_gradient: Buffer) -> Gradients:
+    def finish(self, feature_gradient: Buffer, *_: object) -> Gradients:
         activation_gradient, gradient = self.backward(feature_gradient)
         return Gradients(activation_gradient, gradient, digest(gradient))
 
@@ -171,6 +188,9 @@ class TrunkHashes:
 
     def room(self, size_bytes: int) -> None:
         return None
+
+    def arriving(self, room: memoryview, served: Callable[[], Buffer]) -> Arriving:
+        return lambda _: None
 
     def held_bytes(self, studies: int) -> int:
         """A full batch takes 1 MiB, so that the job's budget is a count of passes."""

@@ -13,6 +13,7 @@ from splitledger.config.versions import SECOND
 from splitledger.errors import BadInputError
 from splitledger.learning import draws, optimisers, privacy, settling, untrained
 from splitledger.learning.augmentation import augmented
+from splitledger.learning.chains.sequences import BottomRun
 from splitledger.learning.losses import Loss
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.isolation import alone
@@ -23,14 +24,24 @@ from splitledger.learning.optimisers import Rule
 from splitledger.learning.protection import Protection
 from splitledger.learning.studies import Batch, Floats, Indices, Studies
 from splitledger.learning.tasks.missed import missed, perfect
-from splitledger.learning.tensors import Tensors, decode, encode, from_wire, require_finite, to_wire
+from splitledger.learning.tensors import (
+    Tensors,
+    decode,
+    encode,
+    from_wire,
+    is_usable,
+    require_finite,
+    to_wire,
+)
 from splitledger.learning.update_rules import HospitalRules
 from splitledger.learning.wire import has_zeros_sent
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.models import (
+    Arriving,
     Buffer,
     HospitalPass,
     Inputs,
+    Making,
     Measure,
     NonFiniteError,
     Scores,
@@ -287,16 +298,46 @@ class _Pass:
         images = network.images(batch.scans)
         of_bottom = [weights[name] for name in bottom.initial]
         require_finite("a scan or a weight of the bottom is", [images, *of_bottom])
-        self._bottom = bottom.train(weights, images, *key)
+        run = BottomRun(is_tiled=network.wire.is_plain)
+        self._bottom = bottom.train(weights, images, *key, through=run)
+        self._last = run.last
         self._head: PartPass | None = None
         self._head_gradients: Tensors = {}
         # The check has seen one pass. A `forward` that takes another way here still loses nothing.
         with_zeros |= bool(network.cut.bitmap_bits and last_arithmetic(self._bottom.output))
-        self.activations = network.wire.pack(self._bottom.output, with_zeros)
-        if network.cut.bitmap_bits and not np.any(network.wire.bitmaps_in(self.activations)):
+        self._sent = network.wire.pack(self._bottom.output, with_zeros)
+        if network.cut.bitmap_bits and not np.any(network.wire.bitmaps_in(self._sent)):
             # No value would come back, to say whether the gradient is missing.
-            self.activations = network.wire.pack(self._bottom.output, with_zeros=True)
+            self._sent = network.wire.pack(self._bottom.output, with_zeros=True)
         self.loss = math.nan
+
+    @property
+    def activations(self) -> memoryview:
+        if self._last:
+            self._last.forward_until(self._last.studies)
+        return self._sent
+
+    def leaving(self) -> tuple[memoryview, Making]:
+        return self._sent, self._making()
+
+    def _making(self) -> Making:
+        study_bytes = self._network.cut.activation_bytes
+        for end in self._last.ends_of_tiles(study_bytes) if self._last else ():
+            self._last.forward_until(end)  # type: ignore[union-attr]
+            yield end * study_bytes
+        if not self._last:
+            yield len(self._sent)
+
+    def arriving(self, into: memoryview) -> Arriving:
+        cut = self._network.cut
+        if not (self._last and cut.has_gradient and is_usable(np.frombuffer(into, np.uint8))):
+            return lambda _: None
+        until, study_bytes = self._last.expect(into), cut.activation_bytes
+
+        def arrived(size_bytes: int) -> None:
+            until(size_bytes // study_bytes)
+
+        return arrived
 
     def turn(self, features: Buffer) -> bytes:
         with alone(self._network.head.is_users):  # a loss may read what the head has left somewhere
@@ -320,7 +361,7 @@ class _Pass:
         if not self._network.cut.has_gradient:
             return encode(self._head_gradients | self._record)
         wire = self._network.wire
-        received = wire.unpack_gradient(activation_gradient, wire.bitmaps_in(self.activations))
+        received = wire.unpack_gradient(activation_gradient, wire.bitmaps_in(self._sent))
         gradients = self._bottom.gradients(self._bottom.output, received, self._head)
         require_finite("the bottom's gradient is", gradients.values())
         return encode(without_minus_zero(gradients) | self._head_gradients | self._record)

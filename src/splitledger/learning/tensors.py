@@ -40,9 +40,13 @@ def in_place(table: memoryview) -> Tensors:
     return {name: _aligned(array) for name, array in views(table).items()}
 
 
+def is_usable(array: NDArray[Any]) -> bool:
+    """Whether a tensor can lie in its memory."""
+    return bool(array.flags.writeable and array.ctypes.data % 64 == 0)
+
+
 def _aligned(array: NDArray[Any]) -> Tensor:
-    is_usable = array.flags.writeable and array.ctypes.data % 64 == 0
-    return torch.from_numpy(array) if is_usable else torch.tensor(array)
+    return torch.from_numpy(array) if is_usable(array) else torch.tensor(array)
 
 
 def tensors_of(model: nn.Module) -> dict[str, Tensor]:

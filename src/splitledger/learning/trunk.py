@@ -32,6 +32,7 @@ import functools
 import logging
 from collections.abc import Callable, Iterator, Sequence
 
+import numpy as np
 import torch
 from blake3 import blake3
 
@@ -40,7 +41,6 @@ from splitledger.config.versions import FIRST, SECOND
 from splitledger.errors import BadInputError
 from splitledger.learning import hyperparameters, optimisers, owners, pooling
 from splitledger.learning.adding import HALTED, KEPT, add_up, is_halted, pack_narrowly, served_of
-from splitledger.learning.chains.routing import giving_up
 from splitledger.learning.layout import Allocate, Arrays, header_of, pack, private_memory, views
 from splitledger.learning.measuring import add_batch
 from splitledger.learning.network.building import BuiltNetwork, network_of
@@ -53,6 +53,7 @@ from splitledger.learning.tensors import (
     from_wire,
     in_place,
     is_missing,
+    is_usable,
     pull_back,
     require_finite,
     to_wire,
@@ -61,12 +62,13 @@ from splitledger.learning.update_rules import RoundRules
 from splitledger.protocol.budget import SMALL_BYTES
 from splitledger.protocol.chunks import chunks_bytes
 from splitledger.protocol.models import (
+    Arriving,
     Buffer,
     Gradients,
+    Leaving,
     ModelError,
     NonFiniteError,
     RoundFacts,
-    TrunkPass,
     TrunkSizes,
 )
 from splitledger.protocol.steps import digest
@@ -133,27 +135,38 @@ class Trunk:
             start = encode(decode_unaligned(start) | {FIXED: torch.zeros(1)})
         return optimisers.first_state(self._network.trunk.initial, start)
 
+    def arriving(self, room: memoryview, served: Callable[[], Buffer]) -> Arriving:
+        return lambda _: None
+
+    @functools.cached_property
+    def can_start_early(self) -> bool:
+        """Whether `prepare` makes sense for activations that are still arriving."""
+        if not self._network.wire.is_plain:
+            return False
+        study = memoryview(bytes(self.cut.activation_bytes))
+        with self._precision():
+            return bool(Prepared(self._network, self._network.trunk.initial, study).first)
+
     @_users_code()
-    def forward(
-        self, served: Buffer, activations: Buffer, may_overwrite: bool = False
-    ) -> TrunkPass:
-        """Begins a pass. If it `may_overwrite` the activations, their gradient may replace them."""
+    def prepare(self, served: Buffer, activations: Buffer) -> "Prepared":
         if HALTED in (weights := self._weights(served)):
             raise NonFiniteError("the trunk has skipped a round, whose result was not finite")
+        with self._precision():
+            return Prepared(self._network, weights, activations)
+
+    def forward(self, served: Buffer, activations: Buffer, may_overwrite: bool = False) -> "Pass":
+        """Begins a pass. If it `may_overwrite` the activations, their gradient may replace them."""
+        return self.go_on(self.prepare(served, activations), may_overwrite)
+
+    @_users_code()
+    def go_on(self, prepared: "Prepared", may_overwrite: bool) -> "Pass":
+        """As `forward`, once all the activations have arrived."""
         network, as_logits = self._network, None
         shapes = network.logit_shape, network.label_shape
         if network.choice.one_model and network.ending.pulls_other_classes(*shapes):
             as_logits = network.ending.in_training.as_logits
         with self._precision():
-            return _Pass(
-                self._network,
-                weights,
-                activations,
-                self._centring,
-                self._pack,
-                may_overwrite,
-                as_logits,
-            )
+            return Pass(network, prepared, self._centring, self._pack, may_overwrite, as_logits)
 
     @_users_code()
     def measure(self, served: Buffer, activations: Buffer, so_far: bytes) -> bytes:
@@ -347,24 +360,40 @@ def _mean_pull(network: BuiltNetwork, features: torch.Tensor, pulled: torch.Tens
         return pull_back([(logits, on_logits.mean(0).expand_as(logits))], {"": outputs})[""]
 
 
-class _Pass:
+class Prepared:
+    """A pass that has run none of the user's code. Its first layer may go ahead as bytes arrive."""
+
+    def __init__(self, network: BuiltNetwork, weights: Tensors, activations: Buffer) -> None:
+        self.weights, self.bitmaps = weights, network.wire.bitmaps_in(activations)
+        self.received = network.wire.unpack(activations).requires_grad_(network.cut.has_gradient)
+        self.first = network.trunk.first_layer(weights, self.received)
+        self.study_bytes = network.cut.activation_bytes
+        self.lies_as_sent = network.wire.is_plain and is_usable(
+            np.frombuffer(activations, np.uint8)
+        )
+
+    def arrived(self, size_bytes: int) -> None:
+        if self.first and self.lies_as_sent:
+            self.first.forward_until(size_bytes // self.study_bytes)
+
+
+class Pass:
     def __init__(
         self,
         network: BuiltNetwork,
-        weights: Tensors,
-        activations: Buffer,
+        prepared: Prepared,
         centring: float,
         pack_gradient: Callable[[Arrays, Allocate], memoryview],
         may_overwrite: bool,
         as_logits: Callable[[torch.Tensor], torch.Tensor] | None,  # if `taught_by` needs them
     ) -> None:
-        received = network.wire.unpack(activations).requires_grad_(network.cut.has_gradient)
-        spare = giving_up(received if may_overwrite else None)
-        forward = network.trunk.train(weights, received, _key(network, received))
+        received, key = prepared.received, _key(network, prepared.received)
+        forward = network.trunk.train(prepared.weights, received, key, through=prepared.first)
         forward.output = forward.output.float()
         # Every activation reaches every feature of its study, so 16 MiB need not be searched.
         require_finite("the activations or the trunk's features are", [forward.output])
-        self._held = [(received, forward, network.wire.bitmaps_in(activations), spare, weights)]
+        self._held = [(prepared, forward)]
+        self._may_overwrite = may_overwrite
         self._network, self._centring, self._pack = network, centring, pack_gradient
         self._as_logits, self.gradient_norm = as_logits, 0.0
         self.features = bytes(to_wire(forward.output))
@@ -373,14 +402,35 @@ class _Pass:
         activation_gradient, gradient = self._backward(feature_gradient, private_memory)
         return activation_gradient, bytes(gradient)
 
-    def finish(self, feature_gradient: Buffer, allocate: Allocate | None = None) -> Gradients:
-        activation_gradient, gradient = self._backward(feature_gradient, allocate or private_memory)
-        return Gradients(activation_gradient, gradient, digest(gradient))
+    def finish(
+        self,
+        feature_gradient: Buffer,
+        allocate: Allocate | None = None,
+        leaving: Leaving | None = None,
+        tell: Callable[[int], None] = lambda _: None,
+    ) -> Gradients:
+        """`tell` may be told how many first bytes of the activations have become their gradient."""
+        found = self._backward(feature_gradient, allocate or private_memory, tell)
+        return Gradients(*found, digest(found[1]))
 
     @_users_code()
-    def _backward(self, feature_gradient: Buffer, allocate: Allocate) -> tuple[memoryview, Buffer]:
-        received, forward, bitmaps, spare, weights = self._held.pop()
-        network, reported = self._network, {}
+    def _backward(
+        self,
+        feature_gradient: Buffer,
+        allocate: Allocate,
+        tell: Callable[[int], None] = lambda _: None,
+    ) -> tuple[memoryview, Buffer]:
+        prepared, forward = self._held.pop()
+        network, received, weights, reported = (
+            self._network,
+            prepared.received,
+            prepared.weights,
+            {},
+        )
+        if prepared.first and self._may_overwrite:
+            study_bytes = prepared.study_bytes
+            told = tell if prepared.lies_as_sent else lambda _: None
+            prepared.first.give_up_inputs(lambda studies: told(studies * study_bytes))
         pulled = from_wire(feature_gradient, network.feature_shape)
         if network.choice.one_model:
             logits = self._as_logits(forward.output.detach()) if self._as_logits else None
@@ -388,13 +438,12 @@ class _Pass:
             reported = pooling.report(network.trunk, weights, forward.statistics, taught)
         if self._centring and not is_missing(pulled):
             pulled = pulled.sub(_mean_pull(network, forward.output, pulled), alpha=self._centring)
-        with spare:
-            wanted = {"activations": received} if network.cut.has_gradient else {}
-            found = forward.gradients(forward.output, pulled, None, **wanted)
+        wanted = {"activations": received} if network.cut.has_gradient else {}
+        found = forward.gradients(forward.output, pulled, None, **wanted)
         gradients = {name: found[name] for name in network.trunk.trained}
         self.gradient_norm = require_finite("the trunk's gradient is", gradients.values())
         arrays = {name: each.detach().numpy() for name, each in (gradients | reported).items()}
         table = self._pack(arrays, allocate)
         if not wanted:
             return memoryview(b""), table
-        return network.wire.pack_gradient(found["activations"], bitmaps), table
+        return network.wire.pack_gradient(found["activations"], prepared.bitmaps), table

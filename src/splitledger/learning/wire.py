@@ -40,6 +40,11 @@ class Wire:
         self.cut = Cut(self.study_bytes, feature_bytes=0)
 
     @property
+    def is_plain(self) -> bool:
+        """Whether a payload is the tensor's own memory, so that a tile of one is a tile of both."""
+        return type(self) is Wire
+
+    @property
     def scale_bytes(self) -> int:
         """Of one study. The scales of all studies come before all values."""
         return 0

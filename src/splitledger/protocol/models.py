@@ -22,6 +22,8 @@ Allocate = Callable[[int], memoryview]  # writable memory of so many bytes
 Making = Iterator[int]
 # Is told how many of a payload's first bytes have come, and may compute with them.
 Arriving = Callable[[int], None]
+# Is handed a payload that may begin to leave, although it is still being made.
+Leaving = Callable[[memoryview, Making], None]
 
 
 class NonFiniteError(Exception):
@@ -136,7 +138,11 @@ class HospitalPass(Protocol):
     """One batch on its way through a hospital's bottom and head."""
 
     @property
-    def activations(self) -> memoryview: ...
+    def activations(self) -> memoryview:
+        """All of them. This computes whatever `leaving` has not."""
+
+    def leaving(self) -> tuple[memoryview, Making]:
+        """The activations' memory, and what fills it. Those of a sparse cut are there already."""
 
     @property
     def loss(self) -> float:
@@ -144,6 +150,9 @@ class HospitalPass(Protocol):
 
     def turn(self, features: Buffer) -> bytes:
         """Runs the head forward and backward, and returns the feature gradient."""
+
+    def arriving(self, into: memoryview) -> Arriving:
+        """Does some of the work of `finish(into)` while the activations' gradient arrives there."""
 
     def finish(self, activation_gradient: Buffer) -> bytes:
         """Runs the bottom backward, and returns the gradient of bottom and head."""
@@ -223,10 +232,17 @@ class TrunkPass(Protocol):
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
         """Returns the activation gradient and the trunk gradient, and lets go of all else."""
 
-    def finish(self, feature_gradient: Buffer, allocate: Allocate | None = None) -> Gradients:
+    def finish(
+        self,
+        feature_gradient: Buffer,
+        allocate: Allocate | None = None,
+        leaving: Leaving | None = None,
+    ) -> Gradients:
         """Does what `backward` does with a copy less, and hashes the trunk's gradient.
 
         That gradient may lie in memory from `allocate`, or keep all of the pass's memory alive.
+        If the activations' gradient can leave early, `leaving` is called once, on the event loop.
+        Its `Making` blocks, and raises `ModelError` in place of the last bytes if this call fails.
         """
 
 
@@ -258,6 +274,13 @@ class TrunkModel(Protocol):
 
     def shared(self, served: Buffer) -> Buffer:
         """The same bytes, in memory from which all passes can read them without a copy."""
+
+    def arriving(self, room: memoryview, served: Callable[[], Buffer]) -> Arriving:
+        """May do some of the work of `forward(served(), room)` while the activations arrive there.
+
+        It asks for the weights at most once, shortly before the end. It never blocks or fails, and
+        holds nothing that another pass could need.
+        """
 
     def forward(self, served: Buffer, activations: Buffer) -> TrunkPass: ...
 

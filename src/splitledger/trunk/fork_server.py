@@ -3,6 +3,9 @@
 The fork server pins the trunk's numerics, checks and builds the network, and from then on only
 forks, as that of `multiprocessing` does. It never has a second thread, so it can fork safely, and
 all its forks share its PyTorch. A fork obeys one order after another, until its socket is closed.
+
+It answers every order once, with two exceptions. `arrived` has no answer: see `head_starts.py`. And
+`backward` may be asked to say beforehand how much of the activations' gradient is `Made`.
 """
 
 import contextlib
@@ -34,18 +37,18 @@ from splitledger.protocol.models import (
     ModelError,
     NonFiniteError,
     RoundFacts,
-    TrunkPass,
     TrunkSizes,
 )
 from splitledger.trunk import shared_memory
 from splitledger.trunk.calls import Call, Wait, blocking
 
 if TYPE_CHECKING:
-    from splitledger.learning.trunk import Trunk
+    from splitledger.learning.trunk import Pass, Prepared, Trunk
 
 log = logging.getLogger(__name__)
 
 _MOST_BLOBS = 3  # with one message
+_FIRST_TOLD_PART = 8  # of the activations' gradient
 
 
 class Setup(msgspec.Struct):
@@ -63,6 +66,7 @@ class Built(msgspec.Struct, tag=True):
     sizes: TrunkSizes
     served_bytes: int
     terms: Begin | None  # if its kernels are the hospitals'
+    can_start_early: bool  # with the activations of a batch's first studies
 
 
 class Forked(msgspec.Struct):
@@ -76,6 +80,16 @@ class Order(msgspec.Struct):
     size_bytes: int = 0  # of the activations, in the room that is the first blob
     facts: RoundFacts | None = None
     rooms: list[int] = []  # the number of that room, and then of all that the server still has
+    head_start: int = 0  # the number of one that this begins or goes on with
+    arrived_bytes: int = 0
+    tells_progress: bool = False
+
+
+class Made(msgspec.Struct, tag=True):
+    """Says that the first bytes of the activations' gradient are final."""
+
+    final_bytes: int
+    size_bytes: int  # of it all
 
 
 class Answer(msgspec.Struct, tag=True):
@@ -210,7 +224,7 @@ def _build(job: Job, start: bytes | None) -> tuple["Trunk", Built]:
     terms = own_terms(job) if job.numerics.trunk == "portable" else None
     _ = trunk.frozen_weights  # which all forks then share
     gc.freeze()  # or a fork's collector would write to, and so copy, every page that it shares
-    return trunk, Built(trunk.cut, sizes_of(job), trunk.served_bytes, terms)
+    return trunk, Built(trunk.cut, sizes_of(job), trunk.served_bytes, terms, trunk.can_start_early)
 
 
 class _Computer:
@@ -221,7 +235,8 @@ class _Computer:
         self._allocate_aside = functools.partial(shared_memory.allocate_aside, setup.aside)
         self._socket = socket.socket(fileno=socket_file)
         self._shared = memoryview(mmap.mmap(shared_file, 0))
-        self._pass: tuple[TrunkPass, memoryview] | None = None  # with its room
+        self._pass: tuple[Pass, memoryview] | None = None  # with its activations
+        self._head_start: tuple[int, Prepared] | None = None  # with its number
         self._rooms: dict[int, memoryview] = {}
 
     def serve(self, work: str) -> NoReturn:
@@ -236,10 +251,36 @@ class _Computer:
     def _answer(self) -> None:
         """The blobs are this function's locals, so an idle fork keeps no old version alive."""
         order, blobs = receive(self._socket, Order)
+        if order.verb == "arrived":
+            return self._go_ahead(order, *blobs)
         try:
             send(self._socket, *self._obey(order, *blobs))
         except (ModelError, NonFiniteError, BadInputError) as error:
             _tell(self._socket, error)
+
+    def _go_ahead(self, order: Order, *blobs: Buffer) -> None:
+        """The first such order brings the room and the weights. `forward` will meet any error."""
+        with contextlib.suppress(ModelError, NonFiniteError, MemoryError):
+            if blobs:
+                self._pass = self._head_start = None
+                activations = self._mapped(order.rooms, blobs[0])[: order.size_bytes]
+                self._head_start = order.head_start, self._trunk.prepare(blobs[1], activations)
+            if self._head_start:
+                self._head_start[1].arrived(order.arrived_bytes)
+
+    def _backward(self, begun: "Pass", room: memoryview, order: Order, pulled: Buffer) -> Answer:
+        next_bytes = len(room) // _FIRST_TOLD_PART
+
+        def tell(final_bytes: int) -> None:
+            """Ever more seldom, as it gains on the wire and each word wakes the server."""
+            nonlocal next_bytes
+            if order.tells_progress and next_bytes <= final_bytes < len(room):
+                send(self._socket, Made(final_bytes, len(room)), b"")
+                next_bytes = 2 * final_bytes
+
+        packed, gradient, named = begun.finish(pulled, self._room_for_gradient, tell=tell)
+        room[: len(packed)] = packed
+        return Answer(len(packed), begun.gradient_norm, len(gradient), named)
 
     def _room_for_gradient(self, size_bytes: int) -> memoryview:
         assert size_bytes <= len(self._shared)
@@ -247,12 +288,11 @@ class _Computer:
 
     def _obey(self, order: Order, *blobs: Buffer) -> tuple[Answer, Buffer]:
         held, self._pass = self._pass, None
+        early, self._head_start = self._head_start, None
+        prepared = early[1] if early and early[0] == order.head_start else None
         if order.verb == "backward" and held:
-            begun, room = held
-            packed, gradient, named = begun.finish(blobs[0], self._room_for_gradient)
-            room[: len(packed)] = packed
-            return Answer(len(packed), begun.gradient_norm, len(gradient), named), b""
-        del held  # a pass that was refused on its way, or has lost its workspace
+            return self._backward(*held, order, blobs[0]), b""
+        del held, early  # a pass that was refused on its way, or has lost its workspace
         if order.facts:
             return Answer(), self._round(order.verb, order.facts, *blobs)
         if order.verb == "whole":
@@ -267,8 +307,12 @@ class _Computer:
             return Answer(), self._trunk.infer(served, activations, bytes(blobs[2]))
         if order.verb == "measure":
             return Answer(), self._trunk.measure(served, activations, bytes(blobs[2]))
-        self._pass = self._trunk.forward(served, activations, may_overwrite=True), room
-        return Answer(), self._pass[0].features
+        if prepared:
+            begun = self._trunk.go_on(prepared, may_overwrite=True)
+        else:
+            begun = self._trunk.forward(served, activations, may_overwrite=True)
+        self._pass = begun, activations
+        return Answer(), begun.features
 
     def _mapped(self, numbers: list[int], attached: Buffer) -> memoryview:
         """Returns a room for writing. It stays mapped, which spares a fault for every page."""

@@ -19,16 +19,18 @@ import logging
 import math
 import mmap
 import os
+import queue
 import select
 import signal
 import socket
 import subprocess
 import sys
+import threading
 import time
 import weakref
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import NoReturn
+from typing import NoReturn, cast
 
 import numpy as np
 from msgspec.structs import replace
@@ -45,9 +47,12 @@ from splitledger.protocol.budget import room_bytes
 from splitledger.protocol.entries import Begin
 from splitledger.protocol.models import (
     Allocate,
+    Arriving,
     Buffer,
     Cut,
     Gradients,
+    Leaving,
+    Making,
     ModelError,
     NonFiniteError,
     RoundFacts,
@@ -63,6 +68,7 @@ from splitledger.trunk.fork_server import (
     Answer,
     Built,
     Forked,
+    Made,
     Order,
     Setup,
     receive,
@@ -70,6 +76,7 @@ from splitledger.trunk.fork_server import (
     send,
     sending,
 )
+from splitledger.trunk.head_starts import HeadStart
 
 log = logging.getLogger(__name__)
 
@@ -78,6 +85,9 @@ _ROUNDS_FORK_BYTES = 48 << 20  # that the fork for rounds takes, with its socket
 _FROZEN_COPIES = 4  # as built, for passes, in version 0, and in a snapshot's version
 _LOOKS_OF_GRACE = 4  # for which a fork may go on with work that nobody wants any more
 _ERRORS = {each.__name__: each for each in (ModelError, NonFiniteError, BadInputError, FatalError)}
+_ANSWERS = Answer | Made
+
+_Hear = Callable[[Made], None] | None
 
 
 def beside_a_pass(weights_bytes: int) -> int:
@@ -100,7 +110,8 @@ class ForkedTrunk:
         self._idle: dict[str, list[_Fork]] = collections.defaultdict(list)
         self._idle_rooms: list[_Room] = []
         self._rooms: set[int] = set()  # the numbers of all, idle or not
-        self._room_numbers = itertools.count()
+        self._room_numbers, self._head_starts = itertools.count(), itertools.count(1)
+        self._choosing = threading.RLock()  # among the idle forks
         self._forks_for_passes = weakref.WeakSet[_Fork]()
         self.limit_bytes: float = math.inf  # for rooms and those forks together
         self._fork_server, theirs = socket.socketpair()
@@ -162,6 +173,34 @@ class ForkedTrunk:
             return self._lend_room().data[:size_bytes]
         return None
 
+    def arriving(self, room: memoryview, served: Callable[[], Buffer]) -> Arriving:
+        if not (isinstance(lent := room.obj, _LentRoom) and self._built[0].can_start_early):
+            return lambda _: None
+        lent.room.head_start = early = HeadStart(next(self._head_starts), len(room), served)
+        return functools.partial(self._note_arrival, lent.room, early)
+
+    def _note_arrival(self, room: "_Room", early: HeadStart, size_bytes: int) -> None:
+        if not early.is_worth_telling(size_bytes, now_s := time.monotonic()):
+            return
+        with self._choosing:
+            blobs: list[Buffer] = []
+            fork = self._idle_fork_for(early, now_s) if room.head_start is early else None
+            if fork is None or (early.served is not None and fork.head_start is not early):
+                return
+            if early.served is None:
+                blobs = [room.memory, early.begin(now_s)]
+            rooms = [room.number, *self._rooms] if blobs else []
+            order = Order("arrived", early.size_bytes, None, rooms, early.number, size_bytes)
+            if fork.tell(order, *blobs):
+                fork.head_start, early.told_bytes = early, size_bytes
+
+    def _idle_fork_for(self, early: HeadStart | None, now_s: float) -> "_Fork | None":
+        """The one that has begun this pass, or else the latest that has begun no other."""
+        latest_first = self._idle["passes"][::-1]
+        own = (each for each in latest_first if early and each.head_start is early)
+        free = (e for e in latest_first if not e.head_start or e.head_start.is_over(now_s))
+        return next(itertools.chain(own, free), None)
+
     def initial_state(self) -> Buffer:
         return self._built[1]
 
@@ -200,8 +239,11 @@ class ForkedTrunk:
         else:
             lent = self._lend_room()
             lent[: len(activations)] = np.frombuffer(activations, np.uint8)
-        worker, room = self._lend_fork(), lent.room
-        order = Order(verb, len(activations), rooms=[room.number, *self._rooms])
+        room = lent.room
+        early, room.head_start = room.head_start, None
+        worker = self._lend_fork(early)
+        number = early.end(served, len(activations)) if early else 0
+        order = Order(verb, len(activations), None, [room.number, *self._rooms], number)
         _, result = yield from room.asking(worker.fork, order, room.memory, served, *more)
         return lent, worker, bytes(result)
 
@@ -262,20 +304,25 @@ class ForkedTrunk:
             self._rooms.add(room.number)
             self._keep_to_the_limit()
         lent = _LentRoom((len(room.memory),), np.uint8, room.memory)
-        lent.room = room
+        lent.room, room.head_start = room, None
         weakref.finalize(lent, self._take_back, room).atexit = False
         return lent
 
     def _take_back(self, room: "_Room") -> None:
+        if room.head_start:  # of an upload that has failed
+            room.head_start.end(b"", 0)
         (self._free if room.is_spoilt else self._idle_rooms.append)(room)
 
     def _free(self, room: "_Room") -> None:
         self._rooms.remove(room.number)
-        os.ftruncate(room.file, 0)  # as idle forks still have it mapped
+        if room.is_spoilt:
+            os.ftruncate(room.file, 0)
+        else:  # Idle forks have it mapped, and one with a head start may yet read it.
+            cast(mmap.mmap, room.memory.obj).madvise(mmap.MADV_REMOVE)
 
-    def _lend_fork(self) -> "_LentFork":
+    def _lend_fork(self, early: HeadStart | None) -> "_LentFork":
         """Returns a fork's shared memory. The fork is idle again once no view of that is left."""
-        fork = self._take("passes")
+        fork = self._take("passes", early)
         if fork not in self._forks_for_passes:
             self._forks_for_passes.add(fork)
             self._keep_to_the_limit()
@@ -293,18 +340,23 @@ class ForkedTrunk:
             if self._idle_rooms:
                 self._free(self._idle_rooms.pop(0))
             elif self._idle["passes"]:
-                forks.remove(fork := self._idle["passes"].pop(0))
+                with self._choosing:
+                    forks.remove(fork := self._idle["passes"].pop(0))
                 fork.close()
             else:  # a pass that has ended has yet to let go of its buffers
                 return
 
-    def _take(self, work: str) -> "_Fork":
+    def _take(self, work: str, early: HeadStart | None = None) -> "_Fork":
         """The last to have finished, whose caches are warm. Any thread may come here at once."""
-        with contextlib.suppress(IndexError):
-            while (fork := self._idle[work].pop()).has_ended():
+        with self._choosing:
+            while idle := self._idle[work]:
+                best = self._idle_fork_for(early, time.monotonic()) if work == "passes" else None
+                idle.remove(fork := best or idle[-1])
+                fork.head_start = None
+                if not fork.has_ended():
+                    return fork
                 log.warning("replaces a worker process that computed its %s and has died", work)
                 fork.close()
-            return fork
         try:
             return self._fork(work)
         except OSError as error:
@@ -340,6 +392,7 @@ class _Fork:
             socket.send_fds(fork_server, [work.encode()], [theirs.fileno(), file.fileno()])
         self._socket.setblocking(False)
         self._pid, self._fork_server_pid = 0, fork_server_pid
+        self.head_start: HeadStart | None = None  # that it has been given while idle
 
     def has_ended(self) -> bool:
         if self._socket.fileno() < 0:
@@ -347,9 +400,19 @@ class _Fork:
         (poll := select.poll()).register(self._socket, select.POLLHUP)
         return bool(poll.poll(0))
 
-    def asking(self, order: Order, *blobs: Buffer) -> Call[tuple[Answer, Buffer]]:
+    def tell(self, order: Order, *blobs: Buffer) -> bool:
+        """Sends an order that has no answer, unless that would block. A small one goes whole."""
+        if any(shared_memory.file_of(each) is None for each in blobs):
+            return False
+        with contextlib.suppress(OSError):
+            return next(sending(self._socket, order, *blobs), None) is None
+        return False
+
+    def asking(
+        self, order: Order, *blobs: Buffer, hear: _Hear = None
+    ) -> Call[tuple[Answer, Buffer]]:
         try:
-            answer, result = yield from self._watching(self._exchanging(order, *blobs))
+            answer, result = yield from self._watching(self._exchanging(order, blobs, hear))
         except BaseException as error:
             self.close()  # or the next pass could be given this one's answer
             if isinstance(error, OSError | MemoryError):
@@ -363,12 +426,18 @@ class _Fork:
 
     ask = blocking(asking)
 
-    def _exchanging(self, order: Order, *blobs: Buffer) -> Call[tuple[Answer, Buffer]]:
+    def _exchanging(
+        self, order: Order, blobs: Sequence[Buffer], hear: _Hear
+    ) -> Call[tuple[Answer, Buffer]]:
         self._pid = self._pid or (yield from receiving(self._socket, Forked))[0].pid
         yield from sending(self._socket, order, *blobs)
-        yield Wait(self._socket)  # as a read would come too early
-        answer, [result] = yield from receiving(self._socket, Answer)
-        return answer, result
+        while True:
+            yield Wait(self._socket)  # as a read would come too early
+            answer, [result] = yield from receiving(self._socket, _ANSWERS)
+            if isinstance(answer, Answer):
+                return answer, result
+            assert hear
+            hear(answer)
 
     def _watching(self, call: Call[R]) -> Call[R]:
         """Makes a call, and kills a fork that would keep its pass's memory and credit for good.
@@ -403,15 +472,18 @@ class _Room:
 
     def __init__(self, number: int, size_bytes: int) -> None:
         self.number, self.is_spoilt = number, False
+        self.head_start: HeadStart | None = None  # of the activations that are arriving
         self.memory = shared_memory.allocate(size_bytes + -size_bytes % mmap.PAGESIZE)
         if (file := shared_memory.file_of(self.memory)) is None:
             raise ModelError("no memory can be shared with a worker process")
         self.file = file
 
-    def asking(self, fork: _Fork, order: Order, *blobs: Buffer) -> Call[tuple[Answer, Buffer]]:
+    def asking(
+        self, fork: _Fork, order: Order, *blobs: Buffer, hear: _Hear = None
+    ) -> Call[tuple[Answer, Buffer]]:
         """Asks a fork to work here. One that is given up may write on, which spoils the room."""
         try:
-            return (yield from fork.asking(order, *blobs))
+            return (yield from fork.asking(order, *blobs, hear=hear))
         except BaseException:
             self.is_spoilt |= fork.has_ended()
             raise
@@ -436,14 +508,41 @@ class _ForkedPass:
         return activation_gradient, bytes(gradient)
 
     @blocking
-    def finish(self, feature_gradient: Buffer, allocate: Allocate | None = None) -> Call[Gradients]:
-        return self._finishing(feature_gradient)
+    def finish(
+        self,
+        feature_gradient: Buffer,
+        allocate: Allocate | None = None,
+        leaving: Leaving | None = None,
+    ) -> Call[Gradients]:
+        return self._finishing(feature_gradient, leaving)
 
-    def _finishing(self, feature_gradient: Buffer) -> Call[Gradients]:
-        lent, worker = self._lent, self._worker
-        answer, _ = yield from lent.room.asking(worker.fork, Order("backward"), feature_gradient)
+    def _finishing(self, pulled: Buffer, leaving: Leaving | None = None) -> Call[Gradients]:
+        lent, worker, final = self._lent, self._worker, queue.SimpleQueue[int]()
+        order, last_bytes = Order("backward", tells_progress=bool(leaving)), 0
+
+        def hear(made: Made) -> None:
+            nonlocal leaving
+            final.put(made.final_bytes)
+            if leaving:
+                leaving(lent.data[: made.size_bytes], _as_told(final, made.size_bytes))
+            leaving = None
+
+        try:
+            answer, _ = yield from lent.room.asking(worker.fork, order, pulled, hear=hear)
+            last_bytes = answer.size_bytes
+        finally:
+            final.put(last_bytes)
         self.gradient_norm, gradient = answer.gradient_norm, worker.data[-answer.gradient_bytes :]
         return Gradients(lent.data[: answer.size_bytes], gradient, answer.gradient_digest)
+
+
+def _as_told(final: queue.SimpleQueue[int], size_bytes: int) -> Making:
+    """Waits for each word of how many bytes are final. A 0 says that the pass has failed."""
+    while final_bytes := final.get():
+        yield final_bytes
+        if final_bytes == size_bytes:
+            return
+    raise ModelError("the backward pass has failed")
 
 
 def _is_suspended(pid: int) -> bool:

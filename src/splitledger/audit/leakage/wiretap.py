@@ -81,6 +81,7 @@ class _Tapped:
     def __init__(self, own: HospitalPass, note: Callable[[bytes, bytes], None]) -> None:
         self._own, self._note = own, note
         self.activations, self.loss = own.activations, math.nan
+        self.leaving, self.arriving = own.leaving, own.arriving
 
     def turn(self, features: Buffer) -> bytes:
         self._note(bytes(features), gradient := self._own.turn(features))

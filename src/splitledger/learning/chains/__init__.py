@@ -7,6 +7,8 @@ The width of the vectors and the number of threads change no bit. journal/chains
     routing.py   which of PyTorch's operations come here, and when
     layers.py    those operations on tensors: their shapes and layouts
     attention.py attention, made of such products
+    sequences.py which layers of a part may be replaced by the next two
+    tiles.py     the convolution beside a cut, a few studies at a time
     rectified.py a bottom's first convolution and its ReLU, as one layer
     kernel.c     the compiled module, which checks every argument
     pieces.h     which taps of a filter reach which pixels

@@ -209,23 +209,43 @@ static bool read_stack(const Py_buffer *views, PyObject **settings, Stack *stack
     return read_work(first, settings, &stack->first) && read_rectified(views, &stack->first);
 }
 
+static const char SUMS[] = "splitledger's sums";
+
+static void free_sums(PyObject *capsule) {
+    Sums *sums = PyCapsule_GetPointer(capsule, SUMS);
+    free(sums->tiles), free(sums);
+}
+
+static PyObject *new_sums(PyObject *module, PyObject *nothing) {
+    Sums *sums = calloc(1, sizeof *sums);
+    PyObject *capsule = sums ? PyCapsule_New(sums, SUMS, free_sums) : PyErr_NoMemory();
+    if (!capsule)
+        free(sums);
+    return capsule;
+}
+
 static PyObject *call(bool (*compute)(Work *), PyObject *arguments) {
-    PyObject *arrays[ARRAYS] = {[RECTIFIED] = Py_None}, *settings[3];
-    int is_transposed, threads;
-    if (!PyArg_ParseTuple(arguments, "OOOO(O!O!O!)pi|O", &arrays[SOURCE], &arrays[TARGET_MAPS],
+    PyObject *arrays[ARRAYS] = {[RECTIFIED] = Py_None}, *settings[3], *sums = NULL;
+    int is_transposed, threads, studies = 0;
+    if (!PyArg_ParseTuple(arguments, "OOOO(O!O!O!)pi|O(Oi)", &arrays[SOURCE], &arrays[TARGET_MAPS],
                           &arrays[WEIGHTS], &arrays[BIAS], &PyTuple_Type, &settings[0],
                           &PyTuple_Type, &settings[1], &PyTuple_Type, &settings[2], &is_transposed,
-                          &threads, &arrays[RECTIFIED]))
+                          &threads, &arrays[RECTIFIED], &sums, &studies))
         return NULL;
     Stack stack = {{.layer.is_transposed = is_transposed, .path = chosen_path}, compute};
     stack.first.threads = parallel_for ? most(1, least(threads, MOST_THREADS)) : 1;
+    stack.first.studies = most(0, studies);
+    if (sums && !(stack.first.sums = PyCapsule_GetPointer(sums, SUMS)))
+        return NULL;
     Py_buffer views[ARRAYS] = {0};
     bool is_done = true;
     for (int i = 0; is_done && i < ARRAYS; i++) {
         bool is_written = compute == convolve ? i == TARGET_MAPS : i == WEIGHTS || i == BIAS;
         is_done = (i >= BIAS && arrays[i] == Py_None) || borrow(arrays[i], &views[i], is_written);
     }
-    if ((is_done = is_done && read_stack(views, settings, &stack))) {
+    is_done = is_done && read_stack(views, settings, &stack) &&
+              require(!sums || stack.count == 1, "a stack cannot be added up a few at a time");
+    if (is_done) {
         Py_BEGIN_ALLOW_THREADS
         is_done = complete_stack(&stack);
         Py_END_ALLOW_THREADS
@@ -234,13 +254,19 @@ static PyObject *call(bool (*compute)(Work *), PyObject *arguments) {
     }
     for (int i = 0; i < ARRAYS; i++)
         PyBuffer_Release(&views[i]);
+    if (is_done && sums)
+        return PyLong_FromLongLong(stack.first.sums->studies);
     return is_done ? Py_NewRef(Py_None) : NULL;
 }
 
 /* Both take (source, target, weights, bias, (stride, padding, dilation), is_transposed, threads).
  * `convolve` writes the target. `correlate` takes the target for a gradient, and writes those of
- * the weights and the bias. If a ReLU follows the layer, a last argument is that ReLU's output,
- * which for `convolve` is the target again. */
+ * the weights and the bias. If a ReLU follows the layer, a further argument is that ReLU's
+ * output, which for `convolve` is the target again.
+ *
+ * `correlate` can be called again and again while a batch arrives, by one thread at a time. Its last
+ * argument is then (what `new_sums` gave, the studies so far), and all others stay the same. It
+ * returns how many studies it has done with, and has written its results once those are all. */
 static PyObject *call_convolve(PyObject *module, PyObject *arguments) {
     return call(convolve, arguments);
 }
@@ -291,9 +317,13 @@ static PyObject *use_threads_of(PyObject *module, PyObject *arguments) {
 }
 
 static PyMethodDef functions[] = {
-    {"convolve", call_convolve, METH_VARARGS},        {"correlate", call_correlate, METH_VARARGS},
-    {"transpose", call_transpose, METH_VARARGS},      {"limit_lanes", limit_lanes, METH_VARARGS},
-    {"use_threads_of", use_threads_of, METH_VARARGS}, {0},
+    {"convolve", call_convolve, METH_VARARGS},
+    {"correlate", call_correlate, METH_VARARGS},
+    {"new_sums", new_sums, METH_NOARGS},
+    {"transpose", call_transpose, METH_VARARGS},
+    {"limit_lanes", limit_lanes, METH_VARARGS},
+    {"use_threads_of", use_threads_of, METH_VARARGS},
+    {0},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_kernel", NULL, -1, functions};
 

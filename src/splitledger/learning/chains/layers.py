@@ -79,11 +79,11 @@ def outputs(
     layer: Layer, inputs: Tensor, weight: Tensor, bias: Tensor | None, rectifies: bool = False
 ) -> Tensor:
     """Returns the layer's output, after a ReLU if it `rectifies`."""
-    made = _empty(layer.output_shape)
-    arrays = _channels_last(inputs), made.numpy(), _dense(weight), _dense(bias)
+    made = empty_maps(layer.output_shape)
+    arrays = channels_last(inputs), made.numpy(), dense(weight), dense(bias)
     how = layer.settings, layer.is_transposed, torch.get_num_threads()
     kernel().convolve(*arrays, *how, arrays[1] if rectifies else None)
-    return _laid_out(made, inputs, weight)
+    return laid_out(made, inputs, weight)
 
 
 def gradients(
@@ -93,27 +93,25 @@ def gradients(
     weight: Tensor,
     wanted: Sequence[bool],
     rectified: Tensor | None = None,
-    may_overwrite: bool = False,
 ) -> tuple[Tensor | None, Tensor | None, Tensor | None]:
     """Returns the gradients of the inputs, the weight and the bias, as far as they are `wanted`.
 
-    `rectified` is the output, if the layer rectifies. If it `may_overwrite` the inputs, their
-    gradient takes their place in memory.
+    `rectified` is the output, if the layer rectifies.
     """
-    pulled, threads = _channels_last(gradient), torch.get_num_threads()
+    pulled, threads = channels_last(gradient), torch.get_num_threads()
     of_inputs = of_weight = of_bias = None
     if wanted[1] or wanted[2]:
         of_weight = weight.new_empty(weight.shape)
         of_bias = weight.new_empty(layer.output_shape[1]) if wanted[2] else None
-        arrays = _channels_last(inputs), pulled, _dense(of_weight), _dense(of_bias)
-        gates = None if rectified is None else _channels_last(rectified)
+        arrays = channels_last(inputs), pulled, dense(of_weight), dense(of_bias)
+        gates = None if rectified is None else channels_last(rectified)
         kernel().correlate(*arrays, layer.settings, layer.is_transposed, threads, gates)
     if wanted[0]:
         assert rectified is None
-        made = inputs.detach() if may_overwrite else _empty(inputs.shape)
-        arrays = pulled, made.numpy(), _dense(weight), None
+        made = empty_maps(inputs.shape)
+        arrays = pulled, made.numpy(), dense(weight), None
         kernel().convolve(*arrays, layer.settings, not layer.is_transposed, threads)
-        of_inputs = _laid_out(made, inputs, weight)
+        of_inputs = laid_out(made, inputs, weight)
     return of_inputs, of_weight if wanted[1] else None, of_bias
 
 
@@ -125,7 +123,7 @@ def product(left: Tensor, right: Tensor, bias: Tensor | None = None) -> Tensor:
         kernel().correlate(*arrays, None, ((), (), ()), True, threads)
     else:
         arrays = _in_rows(left), made.numpy(), right.numpy(force=True)
-        kernel().convolve(*arrays, _dense(bias), ((), (), ()), True, threads)
+        kernel().convolve(*arrays, dense(bias), ((), (), ()), True, threads)
     return made
 
 
@@ -133,21 +131,21 @@ def _in_rows(matrices: Tensor) -> Array:
     return (matrices if matrices.stride(-1) == 1 else matrices.contiguous()).numpy(force=True)
 
 
-def _empty(shape: Sizes) -> Tensor:
+def empty_maps(shape: Sizes) -> Tensor:
     layout = _CHANNELS_LAST[len(shape)]
     return torch.empty(shape, dtype=torch.float32, device="cpu", memory_format=layout)
 
 
-def _dense(tensor: Tensor | None) -> Array | None:
+def dense(tensor: Tensor | None) -> Array | None:
     return None if tensor is None else tensor.contiguous().numpy(force=True)
 
 
-def _channels_last(maps: Tensor) -> Array:
+def channels_last(maps: Tensor) -> Array:
     """Returns the values with each pixel's channels side by side. Pixels may lie anyhow."""
     values = maps.numpy(force=True)
     if values.strides[1] == values.itemsize or values.shape[1] == 1:
         return values
-    made = _empty(values.shape)
+    made = empty_maps(values.shape)
     if not values.flags.c_contiguous:
         return made.copy_(maps.detach()).numpy()
     matrices = values.reshape(*values.shape[:2], -1)
@@ -155,7 +153,7 @@ def _channels_last(maps: Tensor) -> Array:
     return made.numpy()
 
 
-def _laid_out(made: Tensor, *given: Tensor) -> Tensor:
+def laid_out(made: Tensor, *given: Tensor) -> Tensor:
     """Makes a result contiguous if all that was given is, since a network may then `view` it."""
     if any(_suggests_channels_last(each.shape, each.stride()) for each in given):
         return made

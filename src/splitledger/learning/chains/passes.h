@@ -10,7 +10,8 @@
  * So the boxes are dealt into shares, each of which is one chain, and the shares are added in
  * order. The number of shares follows from the shapes alone.
  *
- * A thread always takes whole chains, so the number of threads changes no bit. */
+ * A thread always takes whole chains, so the number of threads changes no bit. Nor does it change
+ * one to stop after some boxes, and to go on with the same chains in a later call. */
 
 enum { MOST_SHARES = 64, SHARED_VALUES = 1 << 19, WIDEST = 32 };        /* these decide bits */
 enum { PACKED_VALUES = 40 << 10, TILE_ROWS = 320, TILE_COLUMNS = 256 }; /* these only suit caches */
@@ -20,6 +21,12 @@ enum { TERMS_A_THREAD = 1 << 20 }; /* fewer are done before another thread has w
 typedef void Worker(int64_t first, int64_t end, void *work);
 static int32_t (*parallel_for)(int64_t first, int64_t end, int64_t grain, Worker *, void *work);
 
+/* What `correlate` keeps between the calls in which it works through one batch. */
+typedef struct {
+    float *tiles;
+    Index values, boxes, studies; /* in those tiles, and what has gone into them */
+} Sums;
+
 typedef struct {
     Layer layer;
     const Path *path;
@@ -27,7 +34,11 @@ typedef struct {
     float *bias;    /* or NULL */
     const float *rectified; /* what a ReLU after the layer gives, laid out as the target; or NULL */
     Index threads, own_bytes;
-    char *memory;          /* `own_bytes` for each thread, and then the tiles of all shares */
+    char *memory;          /* `own_bytes` for each thread, and then any `tiles` but those of `sums` */
+    float *tiles;          /* of all shares; or NULL if a thread has one at a time */
+    Sums *sums;            /* or NULL, if one call takes the whole batch */
+    Index studies;         /* that have come so far, if there are `sums` */
+    Index first_box, end_box;
     Index columns, groups; /* the target's channels are taken in groups of so many columns */
     Index depth, ranges;   /* `correlate` takes the source's channels in ranges of this depth */
     Index shares, tile_values;
@@ -193,10 +204,9 @@ typedef struct {
 static Tile tile_at(const Work *work, Index number, Index share, float *own) {
     Index channel = number % work->ranges * work->depth,
           column = number / work->ranges * work->columns;
-    float *shared = (float *)(work->memory + work->threads * work->own_bytes);
-    return (Tile){work->shares == 1 ? own
-                                    : shared + (number * work->shares + share) * work->tile_values,
-                  channel, least(work->depth, work->layer.source.channels - channel), column,
+    float *sums =
+        work->tiles ? work->tiles + (number * work->shares + share) * work->tile_values : own;
+    return (Tile){sums, channel, least(work->depth, work->layer.source.channels - channel), column,
                   least(work->columns, work->layer.target.channels - column)};
 }
 
@@ -283,17 +293,19 @@ static void correlate_tasks(int64_t thread, int64_t end_thread, void *shared) {
     Piece *piece = own_memory(work, thread, &panels);
     Index tiles = work->groups * work->ranges;
     for (Index task; (task = work->next_task++) < tiles * work->shares;) {
-        Index share = task / tiles, end = layer->boxes * (share + 1) / work->shares;
+        Index share = task / tiles, box = layer->boxes * share / work->shares;
+        Index end = least(layer->boxes * (share + 1) / work->shares, work->end_box);
         Tile tile = tile_at(work, task % tiles, share, panels + PANEL_LINES * work->columns);
-        memset(tile.sums, 0, 4 * work->tile_values);
-        for (Index box = layer->boxes * share / work->shares; box < end; box++)
+        if (work->first_box <= box && box < end)
+            memset(tile.sums, 0, 4 * work->tile_values);
+        for (box = most(box, work->first_box); box < end; box++)
             for (open_box(layer, box, piece); next_piece(layer, piece);) {
                 Index count = parts(piece->pixels, parts(piece->pixels, PANEL_PIXELS));
                 for (Index first = 0; first < piece->pixels; first += count)
                     correlate_pixels(work, piece, first, least(count, piece->pixels - first), tile,
                                      panels);
             }
-        if (work->shares == 1)
+        if (!work->tiles)
             store_tile(work, tile);
     }
 }
@@ -311,6 +323,24 @@ static void add_shares(int64_t thread, int64_t end_thread, void *shared) {
     }
 }
 
+/* Adds the boxes whose studies have all come. The call that adds the last one stores the results. */
+static bool correlate_further(Work *work, Index own_values, Index values) {
+    const Layer *layer = &work->layer;
+    Sums *sums = work->sums;
+    if (!sums->tiles)
+        sums->tiles = aligned_alloc(64, rounded(4 * (sums->values = values), 64));
+    if (!(work->tiles = sums->tiles) || sums->values != values || !allocate(work, own_values, 0))
+        return false;
+    Index studies = layer->target.size[0], bands = layer->bands[0];
+    Index end_band = ((least(work->studies, studies) + 1) * bands - 1) / studies;
+    work->first_box = sums->boxes, work->end_box = end_band * (layer->boxes / bands);
+    if (work->end_box <= work->first_box)
+        return true;
+    sums->boxes = work->end_box, sums->studies = studies * end_band / bands;
+    return run(correlate_tasks, work->threads, work) &&
+           (end_band < bands || run(add_shares, work->threads, work));
+}
+
 static bool correlate(Work *work) {
     const Layer *layer = &work->layer;
     Index depth = layer->source.channels, columns = layer->target.channels,
@@ -326,11 +356,16 @@ static bool correlate(Work *work) {
     work->ranges = parts(depth, work->depth);
     work->tile_values = (layer->taps * work->depth + 1) * work->columns;
     Index panels = PANEL_LINES * work->columns, tiles = work->groups * work->ranges * work->shares;
+    if (work->sums)
+        return correlate_further(work, panels, tiles * work->tile_values);
+    work->end_box = layer->boxes;
     if (work->shares == 1)
         return allocate(work, panels + work->tile_values, 0) &&
                run(correlate_tasks, work->threads, work);
-    return allocate(work, panels, tiles * work->tile_values) &&
-           run(correlate_tasks, work->threads, work) && run(add_shares, work->threads, work);
+    if (!allocate(work, panels, tiles * work->tile_values))
+        return false;
+    work->tiles = (float *)(work->memory + work->threads * work->own_bytes);
+    return run(correlate_tasks, work->threads, work) && run(add_shares, work->threads, work);
 }
 
 /* Does one layer's work from start to end. Returns false if memory is short. */

@@ -30,7 +30,6 @@ from splitledger.learning.shortcuts import safe_for_onednn
 
 class _Thread(threading.local):
     uses_chains = False
-    given_up: tuple[Tensor, int] | None = None
 
 
 _this_thread = _Thread()
@@ -48,24 +47,6 @@ def using_chains(is_wanted: bool = True) -> Iterator[None]:
 
 def are_for_chains(*tensors: Tensor) -> bool:
     return _this_thread.uses_chains and all(each.dtype is torch.float32 for each in tensors)
-
-
-def giving_up(inputs: Tensor | None) -> contextlib.AbstractContextManager[None]:
-    """Returns a context in which a backward pass may write the gradient of `inputs` over them.
-
-    Call it just before the forward pass, with inputs that lie channels last. Only the first node of
-    that pass may write. Autograd runs that node last, so nothing reads the inputs afterwards.
-    """
-    return _given_up(inputs, torch._C._autograd._get_sequence_nr())
-
-
-@contextlib.contextmanager
-def _given_up(inputs: Tensor | None, first_node: int) -> Iterator[None]:
-    _this_thread.given_up = None if inputs is None else (inputs, first_node)
-    try:
-        yield
-    finally:
-        _this_thread.given_up = None
 
 
 @functools.cache  # which also keeps the library, and so its kernels, alive
@@ -107,24 +88,9 @@ def _convolution_backward(pytorchs: Any, keys: Any, *given: Any) -> Any:
     gradient, inputs, weight, _, *settings, wanted = given
     layer = covered(inputs, weight, None, *settings)
     if layer and are_for_chains(gradient) and gradient.shape == layer.output_shape:
-        is_spare = _is_given_up(inputs, weight)
-        return layers.gradients(layer, gradient, inputs, weight, wanted, may_overwrite=is_spare)
+        return layers.gradients(layer, gradient, inputs, weight, wanted)
     tensors = safe_for_onednn(gradient, inputs, weight, stride=settings[0])
     return pytorchs.call_boxed(keys, *tensors, *given[3:])
-
-
-def _is_given_up(inputs: Tensor, weight: Tensor) -> bool:
-    if not _this_thread.given_up:
-        return False
-    spare, first_node = _this_thread.given_up
-    node = torch._C._current_autograd_node()
-    return (
-        node is not None
-        and node._sequence_nr() == first_node
-        and node.name() == "ConvolutionBackward0"  # a user's own function may read them again
-        and inputs.is_set_to(spare)
-        and weight.untyped_storage().data_ptr() != spare.untyped_storage().data_ptr()
-    )
 
 
 def _attention(pytorchs: Any, keys: Any, *given: Any, **named: Any) -> Any:

@@ -29,14 +29,16 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _NormBase
+from torch.nn.utils.stateless import _reparametrize_module
 from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_map
 
 from splitledger.config.versions import FIRST, SECOND
 from splitledger.errors import BadInputError
 from splitledger.learning import draws
-from splitledger.learning.chains.rectified import join_first_layers
 from splitledger.learning.chains.routing import using_chains
+from splitledger.learning.chains.sequences import BottomRun, first_layer, run_trunk
+from splitledger.learning.chains.tiles import FirstLayer
 from splitledger.learning.network.cutting import Piece, keeping_autocast
 from splitledger.learning.network.definition import PartName
 from splitledger.learning.network.isolation import alone
@@ -97,13 +99,25 @@ class Part:
         for weight in parameters.values():
             weight.data = torch.empty(0)
         self._hollow = module
-        self._joins_first_layers = name == "bottom" and arithmetic != FIRST.arithmetic
         self._threads = threading.local()
 
+    def first_layer(self, weights: Tensors, inputs: Tensor) -> FirstLayer | None:
+        """The trunk's, if it can be tiled. It is for this thread's next `train` of the same."""
+        with self._kernels():
+            module = self._module_for_a_pass(training=True)
+            return first_layer(module, weights, inputs) if self.takes_channels_last else None
+
     def train(
-        self, weights: Tensors, inputs: Tensor, *key: draws.Key, skips: Skips = ()
+        self,
+        weights: Tensors,
+        inputs: Tensor,
+        *key: draws.Key,
+        skips: Skips = (),
+        through: FirstLayer | BottomRun | None = None,
     ) -> "PartPass":
         """Runs forward in training mode. Whatever it draws is a function of `key`."""
+        if through is None and self.name == "bottom" and not self._is_fixed:
+            through = BottomRun()
         trained = {each: weights[each].detach().requires_grad_() for each in self.trained}
         for name, hook in self._hooks:
             if name in trained:
@@ -113,7 +127,7 @@ class Part:
         taken = [skip.detach().requires_grad_(skip.requires_grad) for skip in skips]
         _this_pass.calls = calls = collections.Counter[str]()
         own = weights | trained | statistics
-        outputs = self._call(own, inputs, taken, not self._is_fixed, key)
+        outputs = self._call(own, inputs, taken, not self._is_fixed, key, through)
         statistics = {each: own[each] for each in statistics}
         again = {
             f"{layer}.{_CALLS}": torch.tensor([float(n)]) for layer, n in calls.items() if n > 1
@@ -167,8 +181,6 @@ class Part:
     def _new_module(self) -> nn.Module:
         module = copy.deepcopy(self._hollow)
         module.train()
-        if self._joins_first_layers:
-            join_first_layers(module)
         return module
 
     def _call(
@@ -178,11 +190,12 @@ class Part:
         skips: Skips,
         training: bool,
         key: tuple[draws.Key, ...] = (),
+        through: FirstLayer | BottomRun | None = None,
     ) -> list[Tensor]:
         """Returns the output, and after it any skips. A step leaves statistics in `weights`."""
         if not self.takes_channels_last:
             inputs = inputs.clone(memory_format=torch.contiguous_format)
-        elif self.copies_input or not training:
+        elif (self.copies_input or not training) and not isinstance(through, FirstLayer):
             inputs = inputs.clone()
         layout = torch.preserve_format if self.takes_channels_last else torch.contiguous_format
         given = (inputs, *(skip.clone(memory_format=layout) for skip in skips))  # to be written to
@@ -190,8 +203,12 @@ class Part:
         if isinstance(module := self._module_for_a_pass(training), _EnteringEval):
             lent = {f"module.{name}": weight.clone() for name, weight in lent.items()}
         chance = self._draws(self.name, *key) if self.keys_draws else contextlib.nullcontext()
-        with alone(self.is_users), self._kernels(), chance:
-            output = torch.func.functional_call(module, lent, given)
+        lending = _reparametrize_module(module, lent, tie_weights=True)
+        with alone(self.is_users), self._kernels(), chance, lending:
+            if isinstance(through, FirstLayer):
+                output = run_trunk(through, module, *given)
+            else:
+                output = through(module, *given) if through else module(*given)
         if training and not self.trusts_its_trial:  # a layer may have had a copy, or made a new one
             left = dict(zip(self.initial, lent.values(), strict=True))
             weights.update((each, left[each].detach()) for each in self.momenta)

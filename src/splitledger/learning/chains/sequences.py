@@ -1,0 +1,131 @@
+"""Runs a part that is an `nn.Sequential`, and gives some of its layers to quicker code.
+
+A user's code may couple a batch's studies, or read or change any tensor that it can reach, in any
+pass. No trial could show that it does not. So only *plain* layers are replaced: PyTorch's own, with
+no hook on them or on any sequence around them. Nobody else sees what lies between two of those.
+
+- A trunk's first convolution, if nothing comes before it: `tiles.py`.
+- A bottom's last convolution, if nothing but a ReLU comes after it: likewise.
+- A bottom's first convolution and its ReLU: `rectified.py`.
+
+Every other layer is called as it is, with the whole batch.
+"""
+
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import islice
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+
+from splitledger.learning.chains.layers import Layer
+from splitledger.learning.chains.rectified import ConvolutionRelu
+from splitledger.learning.chains.routing import covered
+from splitledger.learning.chains.tiles import FirstLayer, LastLayer
+
+_CONVOLUTIONS = nn.Conv2d, nn.Conv3d
+_HOOKS = "_forward_hooks", "_forward_pre_hooks", "_backward_hooks", "_backward_pre_hooks"
+_REPLACEMENTS = "forward", "_conv_forward", "_compiled_call_impl"
+
+
+def _functions_behind_the_layers() -> list[object]:
+    kinds = nn.Sequential, nn.Identity, nn.ReLU, *_CONVOLUTIONS
+    methods = [getattr(kind, name, None) for kind in kinds for name in ("__call__", *_REPLACEMENTS)]
+    return [*methods, nn.functional.conv2d, nn.functional.conv3d, nn.functional.relu]
+
+
+_PYTORCHS_OWN = _functions_behind_the_layers()  # before any user's code has been imported
+
+
+def first_layer(
+    trunk: nn.Module, weights: Mapping[str, Tensor], inputs: Tensor
+) -> FirstLayer | None:
+    """Returns it, if it can be tiled. The module is hollow, and the inputs need not have come."""
+    if not _is_pytorch_plain():
+        return None
+    name, first = "trunk", trunk
+    while _is_plain(first, nn.Sequential) and first._modules:
+        place, inner = next(iter(first._modules.items()))
+        name, first = f"{name}.{place}", inner  # type: ignore[assignment]
+    if not _is_plain(first, *_CONVOLUTIONS):
+        return None
+    weight, bias = weights.get(f"{name}.weight"), weights.get(f"{name}.bias")
+    if weight is None or (bias is None) != (first.bias is None):  # it keeps one as a constant
+        return None
+    layer = _layer_of(first, inputs, weight, bias)
+    return layer and FirstLayer(layer, inputs, weight, bias)
+
+
+def run_trunk(first: FirstLayer, trunk: Any, values: Any) -> Any:
+    if type(trunk) is not nn.Sequential:
+        return first(values, trunk.weight, trunk.bias)
+    layers = iter(trunk)
+    values = run_trunk(first, next(layers), values)
+    for layer in layers:
+        values = layer(values)
+    return values
+
+
+class BottomRun:
+    """Runs a bottom once. If that finds a `last` layer to tile, the output is unfinished."""
+
+    def __init__(self, is_tiled: bool = False) -> None:
+        self._is_tiled = is_tiled
+        self.last: LastLayer | None = None
+
+    def __call__(self, bottom: nn.Module, values: Any) -> Any:
+        if not _is_pytorch_plain():
+            return bottom(values)
+        left: list[Any] = [bottom]
+        is_first, has_sibling = True, False
+        while left:
+            if _is_plain(layer := left.pop(0), nn.Sequential):
+                left[:0], is_first, has_sibling = layer, is_first and len(layer) > 0, len(layer) > 1
+                continue
+            if _is_plain(layer, *_CONVOLUTIONS) and type(values) is Tensor:
+                given = values, layer.weight, layer.bias
+                rectifies = _rectifies_and_no_more(left) if self._is_tiled else None
+                if rectifies is not None and (described := _layer_of(layer, *given)):
+                    self.last = LastLayer(described, *given, rectifies)
+                    return self.last(*given)
+                joins = is_first and has_sibling and _is_plain(left[0], nn.ReLU)
+                if joins and not values.requires_grad and (described := _layer_of(layer, *given)):
+                    values, is_first = ConvolutionRelu.apply(described, *given), False  # type: ignore[no-untyped-call]
+                    del left[0]
+                    continue
+            values, is_first = layer(values), False
+        return values
+
+
+def _rectifies_and_no_more(layers: Iterable[Any]) -> bool | None:
+    """Returns whether the layers amount to a ReLU or to nothing, or None if they do more."""
+    rest = [*islice(_opened(layers), 2)]
+    return bool(rest) if len(rest) < 2 and all(_is_plain(each, nn.ReLU) for each in rest) else None
+
+
+def _opened(layers: Iterable[Any]) -> Iterator[nn.Module]:
+    for layer in layers:
+        if _is_plain(layer, nn.Sequential):
+            yield from _opened(layer)
+        elif not _is_plain(layer, nn.Identity):
+            yield layer
+
+
+def _is_plain(layer: object, *kinds: type) -> bool:
+    return type(layer) in kinds and not any(map(vars(layer).get, (*_REPLACEMENTS, *_HOOKS)))
+
+
+def _is_pytorch_plain() -> bool:
+    has_hook = nn.modules.module._has_any_global_hook()  # type: ignore[no-untyped-call]
+    return not has_hook and _functions_behind_the_layers() == _PYTORCHS_OWN
+
+
+def _layer_of(
+    convolution: Any, inputs: Tensor, weight: Tensor, bias: Tensor | None
+) -> Layer | None:
+    """Returns None unless the chains would compute it, and just as it stands."""
+    has_own_padding = convolution.padding_mode != "zeros" or isinstance(convolution.padding, str)
+    if has_own_padding or torch.is_autocast_enabled("cpu"):
+        return None
+    sizes = convolution.stride, convolution.padding, convolution.dilation
+    return covered(inputs, weight, bias, *sizes, False, (0,), convolution.groups)
