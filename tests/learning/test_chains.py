@@ -1,6 +1,7 @@
 """The chains are right, and their bits depend on neither the processor nor the threads."""
 
 import functools
+import itertools
 import random
 import sys
 from collections.abc import Callable, Iterator
@@ -284,3 +285,29 @@ def test_a_trunk_writes_the_same_gradient_over_activations_that_it_is_given() ->
         found.append([*map(bytes, inner.backward(inner.features))])
         assert (activations == found[-1][0]) == may_overwrite
     assert found[0] == found[1]
+
+
+@pytest.mark.parametrize("kind", [np.uint8, np.uint16, np.uint32])
+@pytest.mark.parametrize("lanes", [4, 16])
+def test_zeros_are_left_out_and_put_back_within_their_buffers(kind: Any, lanes: int) -> None:
+    kernel().limit_lanes(lanes)
+    chance, size = np.random.default_rng(0), np.dtype(kind).itemsize
+    for count, share in itertools.product([1, 7, 8, 9, 64, 1003], [0, 0.1, 0.5, 1]):
+        marks = chance.random(count) < share
+        values, bitmap = (
+            chance.integers(1, 256, count).astype(kind),
+            np.packbits(marks, None, "little"),
+        )
+        found = np.full_like(bitmap, 255)
+        kernel().mark(np.where(marks, np.float32(-0.0), np.float32(0)), found)
+        assert found.tolist() == bitmap.tolist()
+        thin, whole = np.zeros(marks.sum() + 9, kind), np.ones(count + 9, kind)
+        assert kernel().thin(values, bitmap, thin[:-9], size) == size * marks.sum()
+        assert kernel().fill(whole[:-9], bitmap, thin[:-9], size) == size * marks.sum()
+        assert thin.tolist() == [*values[marks], *[0] * 9]
+        assert whole.tolist() == [*(values * marks), *[1] * 9]
+        for move in (kernel().thin, kernel().fill) if marks.any() else ():
+            with pytest.raises(ValueError, match="marks more values"):
+                move(values, bitmap, thin[:-10], size)
+        with pytest.raises(ValueError, match="does not fit"):
+            kernel().fill(values, bitmap[:-1], thin, size)

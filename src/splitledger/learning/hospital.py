@@ -306,9 +306,11 @@ class _Pass:
         # The check has seen one pass. A `forward` that takes another way here still loses nothing.
         with_zeros |= bool(network.cut.bitmap_bits and last_arithmetic(self._bottom.output))
         self._sent = network.wire.pack(self._bottom.output, with_zeros)
-        if network.cut.bitmap_bits and not np.any(network.wire.bitmaps_in(self._sent)):
+        self._bitmaps = network.wire.bitmaps_in(self._sent)
+        if self._bitmaps and not any(map(np.any, self._bitmaps)):
             # No value would come back, to say whether the gradient is missing.
             self._sent = network.wire.pack(self._bottom.output, with_zeros=True)
+            self._bitmaps = network.wire.bitmaps_in(self._sent)
         self.loss = math.nan
 
     @property
@@ -360,8 +362,7 @@ class _Pass:
     def finish(self, activation_gradient: Buffer) -> bytes:
         if not self._network.cut.has_gradient:
             return encode(self._head_gradients | self._record)
-        wire = self._network.wire
-        received = wire.unpack_gradient(activation_gradient, wire.bitmaps_in(self._sent))
+        received = self._network.wire.unpack_gradient(activation_gradient, self._bitmaps)
         gradients = self._bottom.gradients(self._bottom.output, received, self._head)
         require_finite("the bottom's gradient is", gradients.values())
         return encode(without_minus_zero(gradients) | self._head_gradients | self._record)

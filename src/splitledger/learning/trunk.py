@@ -365,7 +365,8 @@ class Prepared:
 
     def __init__(self, network: BuiltNetwork, weights: Tensors, activations: Buffer) -> None:
         self.weights, self.bitmaps = weights, network.wire.bitmaps_in(activations)
-        self.received = network.wire.unpack(activations).requires_grad_(network.cut.has_gradient)
+        self.received = network.wire.unpack_with(activations, self.bitmaps)
+        self.received.requires_grad_(network.cut.has_gradient)
         self.first = network.trunk.first_layer(weights, self.received)
         self.study_bytes = network.cut.activation_bytes
         self.lies_as_sent = network.wire.is_plain and is_usable(

@@ -20,6 +20,7 @@ from torch import Tensor
 from splitledger.config.job import Job
 from splitledger.config.network import FEWEST_WITHOUT_ZEROS, CutFormat
 from splitledger.learning.adding import MISSING, marks_missing
+from splitledger.learning.chains.layers import kernel
 from splitledger.learning.tensors import flat_tensor, from_wire, is_missing, to_wire
 from splitledger.protocol.models import Buffer, Cut
 
@@ -54,6 +55,10 @@ class Wire:
 
     def unpack(self, buffer: Buffer) -> Tensor:
         return from_wire(buffer, self._shape)
+
+    def unpack_with(self, buffer: Buffer, bitmaps: Bitmaps) -> Tensor:
+        """As `unpack`, for a caller that has already found the `bitmaps_in` it."""
+        return self.unpack(buffer)
 
     def bitmaps_in(self, activations: Buffer) -> Bitmaps:
         return []
@@ -118,8 +123,7 @@ class _Int8(Wire):
 class _Sparse(Wire):
     """Study after study: its bitmap, any scales, and the values that the bitmap marks.
 
-    A gradient has no bitmaps, since the hospital knows them. Lists of places are several times
-    quicker than indexing with a mask, and are made a study at a time to keep them small.
+    A gradient has no bitmaps, since the hospital knows them.
     """
 
     def __init__(self, whole: Wire) -> None:
@@ -137,12 +141,14 @@ class _Sparse(Wire):
         bitmaps = np.zeros((len(tensor), self._bitmap_bytes), np.uint8)
         studies = np.frombuffer(laid_out, np.uint32).reshape(len(tensor), -1)
         for bitmap, study in zip(bitmaps, studies, strict=True):
-            marks = np.ones(self._values, bool) if with_zeros else study != 0
-            bitmap[: math.ceil(self._values / 8)] = np.packbits(marks, bitorder="little")
+            kernel().mark(np.ones_like(study) if with_zeros else study, bitmap)
         return self._thinned(from_wire(laid_out, self._whole._shape), [*bitmaps], is_sent=True)
 
     def unpack(self, buffer: Buffer) -> Tensor:
-        return self._filled(buffer, self.bitmaps_in(buffer), self._bitmap_bytes)
+        return self.unpack_with(buffer, self.bitmaps_in(buffer))
+
+    def unpack_with(self, buffer: Buffer, bitmaps: Bitmaps) -> Tensor:
+        return self._filled(buffer, bitmaps, self._bitmap_bytes)
 
     def bitmaps_in(self, activations: Buffer) -> Bitmaps:
         """They are copies, so that the activations can be freed or written over."""
@@ -169,9 +175,9 @@ class _Sparse(Wire):
         packed, end = np.empty(len(bitmaps) * self.study_bytes, np.uint8), 0
         fields = self._fields(np.frombuffer(self._whole.pack(tensor), np.uint8))
         for bitmap, scales, values in zip(bitmaps, *fields, strict=True):
-            kept = values.take(self._places(bitmap)).view(np.uint8)
-            for piece in (bitmap, scales, kept) if is_sent else (scales, kept):
+            for piece in (bitmap, scales) if is_sent else (scales,):
                 packed[end : (end := end + len(piece))] = piece
+            end += kernel().thin(values, bitmap, packed[end:], values.itemsize)
         return packed[:end].data
 
     def _filled(self, buffer: Buffer, bitmaps: Bitmaps, bitmap_bytes: int) -> Tensor:
@@ -179,15 +185,9 @@ class _Sparse(Wire):
         whole = torch.empty(len(bitmaps) * self._whole.study_bytes, dtype=torch.uint8).numpy()
         rest = np.frombuffer(buffer, np.uint8)
         for bitmap, scales, values in zip(bitmaps, *self._fields(whole), strict=True):
-            places, start = self._places(bitmap), bitmap_bytes + len(scales)
-            end = start + len(places) * self._kind.itemsize
-            scales[:], values[:] = rest[bitmap_bytes:start], 0
-            values[places] = rest[start:end].view(self._kind)
-            rest = rest[end:]
+            scales[:] = rest[bitmap_bytes : (start := bitmap_bytes + len(scales))]
+            rest = rest[start + kernel().fill(values, bitmap, rest[start:], values.itemsize) :]
         return self._whole.unpack(whole.data)
-
-    def _places(self, bitmap: NDArray[np.uint8]) -> NDArray[np.intp]:
-        return np.flatnonzero(np.unpackbits(bitmap, bitorder="little").view(bool))
 
     def _fields(self, whole: NDArray[np.uint8]) -> tuple[NDArray[np.uint8], NDArray[Any]]:
         """The scales and the values of a payload in the other format, a row for each study."""

@@ -15,4 +15,5 @@ The width of the vectors and the number of threads change no bit. journal/chains
     passes.h     the order of each sum, and the division among threads
     blocks.h     the innermost loops, for AVX-512, AVX2 and any other processor
     copies.h     changes of layout
+    zeros.h      how a sparse cut leaves zeros out, and puts them back
 """

@@ -90,6 +90,7 @@ typedef struct {
 #endif
 
 #include "passes.h"
+#include "zeros.h"
 
 /* Returns the quickest path of this processor whose vectors have at most so many lanes. */
 static const Path *path_within(int lanes) {
@@ -298,6 +299,44 @@ static PyObject *call_transpose(PyObject *module, PyObject *arguments) {
     return is_done ? Py_NewRef(Py_None) : NULL;
 }
 
+typedef enum { MARKS, THINS, FILLS } Job;
+
+static PyObject *call_on_zeros(Job job, PyObject *arguments) {
+    const char *formats[] = {"y*w*", "y*y*w*n", "w*y*y*n"};
+    Py_buffer whole, bitmap, thin = {0};
+    Py_ssize_t size = 4;
+    if (!PyArg_ParseTuple(arguments, formats[job], &whole, &bitmap, &thin, &size))
+        return NULL;
+    bool has_avx2 = chosen_path != &path_plain, has_room = true;
+    bool fits = require((size == 1 || size == 2 || size == 4) && whole.len % size == 0 &&
+                            whole.len / size <= 8 * bitmap.len,
+                        "the bitmap does not fit the values");
+    Thinning work = {whole.buf, thin.buf, bitmap.buf, fits ? whole.len / size : 0, size, thin.len};
+    if (fits) {
+        Py_BEGIN_ALLOW_THREADS
+        if (job == MARKS)
+            mark(&work, has_avx2);
+        else
+            has_room = move(&work, job == FILLS, has_avx2);
+        Py_END_ALLOW_THREADS
+    }
+    PyBuffer_Release(&whole), PyBuffer_Release(&bitmap), PyBuffer_Release(&thin);
+    fits = fits && require(has_room, "the bitmap marks more values than there are");
+    return fits ? PyLong_FromLongLong(work.kept * size) : NULL;
+}
+
+/* `mark` takes (values, bitmap). The other two take (values, bitmap, the marked values, the size of
+ * a value), and return how many bytes the marked values have. */
+static PyObject *call_mark(PyObject *module, PyObject *arguments) {
+    return call_on_zeros(MARKS, arguments);
+}
+static PyObject *call_thin(PyObject *module, PyObject *arguments) {
+    return call_on_zeros(THINS, arguments);
+}
+static PyObject *call_fill(PyObject *module, PyObject *arguments) {
+    return call_on_zeros(FILLS, arguments);
+}
+
 static PyObject *limit_lanes(PyObject *module, PyObject *arguments) {
     int lanes;
     if (!PyArg_ParseTuple(arguments, "i", &lanes))
@@ -321,6 +360,9 @@ static PyMethodDef functions[] = {
     {"correlate", call_correlate, METH_VARARGS},
     {"new_sums", new_sums, METH_NOARGS},
     {"transpose", call_transpose, METH_VARARGS},
+    {"mark", call_mark, METH_VARARGS},
+    {"thin", call_thin, METH_VARARGS},
+    {"fill", call_fill, METH_VARARGS},
     {"limit_lanes", limit_lanes, METH_VARARGS},
     {"use_threads_of", use_threads_of, METH_VARARGS},
     {0},
@@ -329,6 +371,6 @@ static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_kernel", NULL, -1, fun
 
 PyMODINIT_FUNC PyInit__kernel(void) {
     chosen_path = path_within(INT_MAX);
-    number_strips();
+    number_strips(), number_lanes();
     return PyModule_Create(&definition);
 }
