@@ -93,14 +93,17 @@ class Commits:
             began_s = now_s()
             await asyncio.sleep(2 * LOOK_S)
             most = max(state.accounts[name].batches.saved - saved for name, saved in before.items())
-            step_s = state.in_flight * (now_s() - began_s) / most if most else 0.0
+            # With more in flight, a lone hospital's steps would wait for each other's writes.
+            in_flight = min(state.in_flight, WRITES_A_STEP // 2 - 1)
+            step_s = in_flight * (now_s() - began_s) / most if most else 0.0
             busy_share = self._busy_share()
 
     async def _write(self) -> None:
         while True:
             async with self._gathering:
                 await self._changed.until(self._has_work)
-                await self._ration.take(self._every_s)
+                if not self.is_backed_up:  # or waiting could add nothing to the write
+                    await self._ration.take(self._every_s)
                 if not self._has_work():
                     continue
                 entries, self._has_failed = self._take_entries(), False
