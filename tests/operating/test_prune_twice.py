@@ -28,6 +28,7 @@ def test_only_its_number_takes_prune_past_a_complete_snapshot_to_a_pending_one(
         for version, awaited in [(64, []), (128, ["mercy"])]
     ]
     status = mock.Mock(snapshots=snapshots, pruned=0, spared=[], version=200, saved_by_hospital={})
+    status.doubted_mirrors = []
     status.mirrored_by_hospital = {}
     status.unmirrored.return_value = status.yet_to_consent.return_value = []
     operator = mock.AsyncMock(newest=mock.AsyncMock(return_value=status))
