@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import contextvars
 import ctypes
+import functools
 import logging
 import os
 import signal
@@ -54,6 +55,12 @@ class ThreadWorkers:
 
         event = threading.Event()
         return await self._threads.run(call, give_up=event.set)
+
+    def unawaited(self) -> Callable[[Callable[[], None]], object]:
+        """Returns a function by which any thread can hand over work that never raises."""
+        return functools.partial(
+            asyncio.get_running_loop().call_soon_threadsafe, self._threads.start
+        )
 
 
 def _yield_by(niceness: int) -> None:

@@ -204,6 +204,8 @@ async def _take_part(
         # New at each start: a thread in which oneDNN once lacked memory never makes a kernel again.
         passes = ThreadWorkers(config.threads, "passes", niceness)
         updates = ThreadWorkers(1, "updates")
+        if in_flight == job.in_flight_of(config.name):  # or else its memory is short
+            model.reading.later = passes.unawaited()
         with (
             links_of(config, credentials, servers) as network,
             closing(HistoryWriter(config.history_path, waits)) as history,

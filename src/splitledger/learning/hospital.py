@@ -12,6 +12,7 @@ from splitledger.config.job import Job
 from splitledger.config.versions import SECOND
 from splitledger.errors import BadInputError
 from splitledger.learning import draws, optimisers, privacy, settling, untrained
+from splitledger.learning.adding import KEPT
 from splitledger.learning.augmentation import augmented
 from splitledger.learning.chains.sequences import BottomRun
 from splitledger.learning.losses import Loss
@@ -22,10 +23,12 @@ from splitledger.learning.network.views import GAIN, REGRESSION, variable_gradie
 from splitledger.learning.network.zeros import last_arithmetic, without_minus_zero
 from splitledger.learning.optimisers import Rule
 from splitledger.learning.protection import Protection
+from splitledger.learning.reading_ahead import ReadingAhead
 from splitledger.learning.studies import Batch, Floats, Indices, Studies
 from splitledger.learning.tasks.missed import missed, perfect
 from splitledger.learning.tensors import (
     Tensors,
+    copies_of,
     decode,
     encode,
     from_wire,
@@ -47,6 +50,8 @@ from splitledger.protocol.models import (
     Scores,
     Settling,
 )
+
+_AT_THE_START = "a scan or a weight of the bottom is"
 
 
 class HeldOut(NamedTuple):
@@ -101,6 +106,7 @@ class BottomAndHead:
         self._order = SampleOrder(job, name, secret)
         self._has_zeros_sent = functools.partial(has_zeros_sent, job, name)
         self.held_out_batches = math.ceil(studies.held_out_count / job.batch_size)
+        self.reading = ReadingAhead(self._for_a_step, job.steps_of(name))
 
     def initial_state(self) -> bytes:
         drawn = self._bottom.initial | self._network.head.initial
@@ -131,17 +137,25 @@ class BottomAndHead:
         images, key = self._network.images(scans), self.chance_key(batch)
         return augmented(augment, images, labels, *key, arithmetic=self._network.arithmetic)
 
-    def begin(self, state: bytes, batch: int) -> HospitalPass:
-        weights, true, key = decode(state), self._true(batch), self.chance_key(batch)
-        read = self._as_trained(true, batch)
+    def _for_a_step(self, batch: int) -> tuple[Batch, Floats, torch.Tensor]:
+        """Returns the true batch, and the labels and the images that are trained on."""
+        read = self._as_trained(true := self._true(batch), batch)
         if not self._protection:  # an `augment` may make labels, and those are no noise
             true = true._replace(labels=read.labels)
-        record = untrained.of_batch(weights, self._network, true, read.labels)
+        require_finite(_AT_THE_START, [images := self._network.images(read.scans)])
+        return true, read.labels, images
+
+    def begin(self, state: bytes, batch: int) -> HospitalPass:
+        true, labels, images = self.reading.take(batch)
+        weights, key = copies_of(state, _is_read_by_a_pass), self.chance_key(batch)
+        record = untrained.of_batch(weights, self._network, true, labels)
         if self._protection and GAIN in weights and self._network.arithmetic > SECOND.arithmetic:
             # The network learns the noise in its labels by heart, which a gain would amplify.
             record[GAIN] = torch.zeros_like(weights[GAIN])
-        given = weights, read, key, record, self._has_zeros_sent(len(read.labels))
-        return _Pass(self._network, self._bottom, self.loss, *given)
+        given = weights, images, labels, key, record, self._has_zeros_sent(len(labels))
+        begun = _Pass(self._network, self._bottom, self.loss, *given)
+        self.reading.read_the_next()
+        return begun
 
     def is_finite_alone(self, batch: int) -> bool:
         """Tries a batch on the first weights and with no trunk, so only its studies can fail."""
@@ -165,11 +179,11 @@ class BottomAndHead:
         return self._job.seed, self._secret, batch
 
     def apply(self, state: bytes, gradient: bytes, progress: float) -> bytes:
-        tensors, steps = decode(state), self._job.steps_of(self._name)
+        tensors, steps = copies_of(state), self._job.steps_of(self._name)
         # Learning rates fall with the site's own work, since a slow site trains on after the rest
         # are done.
         done = optimisers.updates_in(tensors) / steps
-        self.update(tensors, decode(gradient), self.rules(steps, done, progress))
+        self.update(tensors, copies_of(gradient), self.rules(steps, done, progress))
         return encode(tensors)
 
     def rules(self, updates: int, done: float, progress: float) -> dict[str, Rule]:
@@ -271,6 +285,10 @@ class BottomAndHead:
         return self._studies.held_out(np.arange(first, min(first + self._job.batch_size, count)))
 
 
+def _is_read_by_a_pass(name: str) -> bool:
+    return not name.startswith(KEPT) or name in untrained.RECORD
+
+
 def _require_public(bottom: Part, state: Tensors) -> None:
     """Refuses starting weights with another bottom than the one model is exported with."""
     if not all(state[name].equal(weight) for name, weight in bottom.initial.items()):
@@ -287,17 +305,16 @@ class _Pass:
         bottom: Part,
         loss: Loss,
         weights: Tensors,
-        batch: Batch,
+        images: torch.Tensor,
+        labels: Floats,
         key: tuple[draws.Key, ...],
         record: Tensors,  # goes with the gradient, in place of any tensor of the same name
         with_zeros: bool,
     ) -> None:
         self._record = record
         self._network, self._loss, self._weights, self._key = network, loss, weights, key
-        self._targets = torch.tensor(batch.labels)
-        images = network.images(batch.scans)
-        of_bottom = [weights[name] for name in bottom.initial]
-        require_finite("a scan or a weight of the bottom is", [images, *of_bottom])
+        self._targets = torch.tensor(labels)
+        require_finite(_AT_THE_START, [weights[name] for name in bottom.initial])
         run = BottomRun(is_tiled=network.wire.is_plain)
         self._bottom = bottom.train(weights, images, *key, through=run)
         self._last = run.last

@@ -1,7 +1,7 @@
 """Tensors to bytes and back: named ones as safetensors, and those at a cut as their bare memory."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import numpy as np
@@ -27,6 +27,11 @@ def decode(encoded: Buffer) -> Tensors:
     """The caller owns the tensors, and may change them in place."""
     # Copied to torch's own memory because a kernel may choose its path by the address's alignment.
     return {name: tensor.clone() for name, tensor in decode_unaligned(encoded).items()}
+
+
+def copies_of(table: Buffer, is_wanted: Callable[[str], bool] = lambda _: True) -> Tensors:
+    """As `decode`, with one copy instead of two or three, for a table that can be trusted."""
+    return {name: torch.tensor(array) for name, array in views(table).items() if is_wanted(name)}
 
 
 def decode_unaligned(encoded: Buffer) -> Tensors:

@@ -45,6 +45,7 @@ from splitledger.learning.layout import Allocate, Arrays, header_of, pack, priva
 from splitledger.learning.measuring import add_batch
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.one_model import FIXED, TAUGHT
+from splitledger.learning.network.torch_draws import LateKey
 from splitledger.learning.tensors import (
     Tensors,
     decode,
@@ -337,12 +338,16 @@ def _left_out_of_versions(job: Job) -> frozenset[str]:
     return frozenset(trunk.initial.keys() - {*trunk.trained, *trunk.momenta, *flags})
 
 
-def _key(network: BuiltNetwork, received: torch.Tensor) -> bytes:
+def _key(network: BuiltNetwork, received: torch.Tensor) -> LateKey:
     """A hospital that rebuilds its weights names no step, but it does send the same activations.
 
     They are hashed as unpacked, so that leaving out their zeros changes no draw.
     """
-    return blake3(to_wire(received)).digest() if network.trunk.keys_draws else b""
+    if not network.trunk.keys_draws:
+        return b""
+    values = to_wire(received)
+    hashing = lambda: blake3(values).digest()  # noqa: E731
+    return hashing if network.trunk.copies_input else hashing()  # before they can be written to
 
 
 def _mean_pull(network: BuiltNetwork, features: torch.Tensor, pulled: torch.Tensor) -> torch.Tensor:

@@ -42,11 +42,12 @@ from splitledger.protocol.models import Inputs, Measure
 _FINDINGS = f"{KEPT}seen.findings"  # for each finding, that a label has trained it
 _TRULY = f"{KEPT}seen.true_findings"  # likewise for a true label. It may be `UNKNOWN`.
 _GREY = f"{KEPT}seen.grey"  # that a scan has had the same picture in all of several channels
+RECORD = _FINDINGS, _TRULY, _GREY
 UNKNOWN = -1.0  # as a release before 0.5.0 has set the finding's flag, and kept no second one
 
 
 def record_in(tensors: Tensors) -> Tensors:
-    return {name: tensors[name] for name in (_FINDINGS, _TRULY, _GREY) if name in tensors}
+    return {name: tensors[name] for name in RECORD if name in tensors}
 
 
 def with_first_record(state: bytes, job: Job, network: BuiltNetwork, start: bytes | None) -> bytes:

@@ -22,6 +22,7 @@ import collections
 import contextlib
 import copy
 import functools
+import itertools
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
@@ -35,14 +36,13 @@ from torch.utils._pytree import tree_map
 
 from splitledger.config.versions import FIRST, SECOND
 from splitledger.errors import BadInputError
-from splitledger.learning import draws
 from splitledger.learning.chains.routing import using_chains
 from splitledger.learning.chains.sequences import BottomRun, first_layer, run_trunk
 from splitledger.learning.chains.tiles import FirstLayer
 from splitledger.learning.network.cutting import Piece, keeping_autocast
 from splitledger.learning.network.definition import PartName
 from splitledger.learning.network.isolation import alone
-from splitledger.learning.network.torch_draws import NoDraws, draws_of
+from splitledger.learning.network.torch_draws import LateKey, NoDraws, draws_of
 from splitledger.learning.network.views import ViewsBottom
 from splitledger.learning.norms import mending_norms
 from splitledger.learning.tensors import Tensors, pull_back
@@ -99,6 +99,9 @@ class Part:
         for weight in parameters.values():
             weight.data = torch.empty(0)
         self._hollow = module
+        places = module.named_parameters(remove_duplicate=False), module.named_buffers(remove_duplicate=False)
+        held = [id(tensor) for _, tensor in itertools.chain(*places)]
+        self._has_ties = len(set(held)) < len(held)  # which take a while to find in each pass
         self._threads = threading.local()
 
     def first_layer(self, weights: Tensors, inputs: Tensor) -> FirstLayer | None:
@@ -111,7 +114,7 @@ class Part:
         self,
         weights: Tensors,
         inputs: Tensor,
-        *key: draws.Key,
+        *key: LateKey,
         skips: Skips = (),
         through: FirstLayer | BottomRun | None = None,
     ) -> "PartPass":
@@ -189,7 +192,7 @@ class Part:
         inputs: Tensor,
         skips: Skips,
         training: bool,
-        key: tuple[draws.Key, ...] = (),
+        key: tuple[LateKey, ...] = (),
         through: FirstLayer | BottomRun | None = None,
     ) -> list[Tensor]:
         """Returns the output, and after it any skips. A step leaves statistics in `weights`."""
@@ -203,7 +206,7 @@ class Part:
         if isinstance(module := self._module_for_a_pass(training), _EnteringEval):
             lent = {f"module.{name}": weight.clone() for name, weight in lent.items()}
         chance = self._draws(self.name, *key) if self.keys_draws else contextlib.nullcontext()
-        lending = _reparametrize_module(module, lent, tie_weights=True)
+        lending = _reparametrize_module(module, lent, tie_weights=self._has_ties)
         with alone(self.is_users), self._kernels(), chance, lending:
             if isinstance(through, FirstLayer):
                 output = run_trunk(through, module, *given)

@@ -7,29 +7,46 @@ each random operation of this thread is handed a generator of its own instead.
 import contextlib
 import functools
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
 import torch
-from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils._python_dispatch import TorchDispatchMode, _disable_current_modes
 
 from splitledger.config.versions import SECOND
 from splitledger.learning import draws
 
 _TWISTER_WORDS = slice(3, 3 + 624)  # within a generator's state, read as 64-bit numbers
 
+LateKey = draws.Key | Callable[[], draws.Key]  # a function is called only if something is drawn
+
+
+class _Unmade:
+    """Stands for a generator. Most passes draw nothing, and a trunk's key is a digest of 16 MiB."""
+
+    def __init__(self, key: tuple[LateKey, ...]) -> None:
+        self._key = key
+
+    @functools.cached_property
+    def made(self) -> torch.Generator:
+        with _disable_current_modes():
+            return _generator(tuple(each() if callable(each) else each for each in self._key))
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self.made, name)
+
 
 class KeyedDraws(TorchDispatchMode):
     """A context. It slows every operation a little, so the stand-in goes without it."""
 
-    def __init__(self, *key: draws.Key) -> None:
+    def __init__(self, *key: LateKey) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self.rekey(*key)
         self.has_drawn = False
 
-    def rekey(self, *key: draws.Key) -> None:
-        self._generator = _generator(key)
+    def rekey(self, *key: LateKey) -> None:
+        self._generator = _Unmade(key)
 
     @classmethod
     def _should_skip_dynamo(cls) -> bool:
@@ -44,7 +61,7 @@ class KeyedDraws(TorchDispatchMode):
         if variant is None or any(isinstance(each, torch.Generator) for each in given):
             return func(*args, **kwargs)
         self.has_drawn = True
-        return variant(*args, **kwargs | {"generator": self._generator})
+        return variant(*args, **kwargs | {"generator": self._generator.made})
 
 
 class AsTheDefault(KeyedDraws):  # type: ignore[no-untyped-call]
@@ -64,7 +81,8 @@ class AsTheDefault(KeyedDraws):  # type: ignore[no-untyped-call]
 
 
 class _Default(threading.local):
-    generator, rewinds = torch.default_generator, 0
+    generator: torch.Generator | _Unmade = torch.default_generator
+    rewinds = 0
 
     def __getattr__(self, name: str) -> Any:
         self.rewinds += name in ("set_state", "manual_seed")
