@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import contextvars
 import ctypes
-import functools
 import logging
 import os
 import signal
@@ -58,9 +57,8 @@ class ThreadWorkers:
 
     def unawaited(self) -> Callable[[Callable[[], None]], object]:
         """Returns a function by which any thread can hand over work that never raises."""
-        return functools.partial(
-            asyncio.get_running_loop().call_soon_threadsafe, self._threads.start
-        )
+        loop = asyncio.get_running_loop()
+        return lambda work: loop.call_soon_threadsafe(lambda: self._threads.start(work))
 
 
 def _yield_by(niceness: int) -> None:

@@ -103,7 +103,7 @@ class Trunk:
         self._precision = functools.partial(torch.autocast, "cpu", torch.bfloat16, in_bfloat16)
         is_narrow = in_bfloat16 and job.versions.arithmetic != FIRST.arithmetic
         self._pack = pack_narrowly if is_narrow else pack
-        self._start = start
+        self._start, self._in_bfloat16 = start, in_bfloat16
         self._job = job
         self._network = network_of(job)
         self._last_read: tuple[Buffer, Tensors] = (b"", {})
@@ -115,7 +115,7 @@ class Trunk:
         self._left_out = _left_out_of_versions(job)
 
     def held_bytes(self, studies: int) -> int:
-        return self._network.held_bytes(studies)
+        return self._network.held_bytes(studies, may_be_tiled=not self._in_bfloat16)
 
     def room(self, size_bytes: int) -> None:
         return None
@@ -325,7 +325,7 @@ def sizes_of(job: Job) -> TrunkSizes:
     weights_bytes = network.trunk.weights_bytes - frozen_bytes
     is_adam = job.training.optimiser == "adam"
     copies = _OWN_OPTIMISER_COPIES if network.has_own_round_optimiser else int(is_adam)
-    pass_bytes = network.held_bytes(job.batch_size)
+    pass_bytes = network.held_bytes(job.batch_size, job.numerics.trunk != "bfloat16")
     moving = chunks_bytes(weights_bytes, job.trunk_servers) if weights_bytes > SMALL_BYTES else 0
     return TrunkSizes(pass_bytes, weights_bytes, frozen_bytes, copies * weights_bytes, moving)
 
@@ -346,7 +346,10 @@ def _key(network: BuiltNetwork, received: torch.Tensor) -> LateKey:
     if not network.trunk.keys_draws:
         return b""
     values = to_wire(received)
-    hashing = lambda: blake3(values).digest()  # noqa: E731
+
+    def hashing() -> bytes:
+        return blake3(values).digest()
+
     return hashing if network.trunk.copies_input else hashing()  # before they can be written to
 
 

@@ -89,7 +89,7 @@ class Estimate:
     @property
     def server_memory_bytes(self) -> int:
         job = self._job
-        pass_bytes = self._network.held_bytes(job.batch_size) + beside_a_pass(self._weights_bytes)
+        pass_bytes = sizes_of(job).pass_bytes + beside_a_pass(self._weights_bytes)
         limit_bytes = bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, self._weights_bytes)
         busiest = math.ceil(_UNEVEN * self._open_steps / job.trunk_servers)
         passes = min(limit_bytes // pass_bytes, busiest, self._open_steps)

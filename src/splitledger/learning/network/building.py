@@ -224,8 +224,11 @@ class BuiltNetwork:
         self.trunk.copies_input |= choice.one_model and not self.wire.copied_bytes
         feature_bytes, has_gradient = 4 * math.prod(self.feature_shape), not choice.one_model
         self.cut = replace(self.wire.cut, feature_bytes=feature_bytes, has_gradient=has_gradient)
-        # Beside what autograd keeps, a layer's backward pass holds a gradient in and one out.
-        self._inner_bytes = math.ceil((sum(kept) + 2 * max(kept, default=0)) / _TRIAL_STUDIES)
+        self._inner_bytes = {False: _inner_bytes(kept)}  # by whether the pass may be tiled
+        is_tiled = self.trunk.first_layer(self.trunk.initial, as_received(activations))
+        if is_tiled and self.trunk.copies_input and activations.nbytes in kept:
+            kept.remove(activations.nbytes)  # the trial's copy of them
+        self._inner_bytes[True] = _inner_bytes(kept)
         # What a hospital holds of one study during a step, with the activations' gradient.
         self.hospital_study_bytes = (sum(in_bottom + in_head) + 2 * activations.nbytes) // len(
             scans
@@ -267,9 +270,10 @@ class BuiltNetwork:
         other = Part("bottom", parts["bottom"]).initial | Part("trunk", parts["trunk"]).initial
         return loaded_matrices(self.bottom.initial | self.trunk.initial, other)
 
-    def held_bytes(self, studies: int) -> int:
+    def held_bytes(self, studies: int, may_be_tiled: bool = False) -> int:
+        """A server's pass `may_be_tiled` unless it computes in bfloat16."""
         # The activations and their gradient are both alive in the last layer's backward pass.
-        study_bytes = 2 * 4 * math.prod(self.activation_shape) + self._inner_bytes
+        study_bytes = 2 * 4 * math.prod(self.activation_shape) + self._inner_bytes[may_be_tiled]
         study_bytes += self.wire.copied_bytes
         # A pass may copy each weight, and has a trained one's gradient as a tensor and as bytes.
         trained_bytes = sum(self.trunk.initial[name].nbytes for name in self.trunk.trained)
@@ -388,6 +392,11 @@ class BuiltNetwork:
         for counted in (inputs if part.copies_input else given, *part.initial.values()):
             kept.pop(counted.untyped_storage().data_ptr(), None)
         return output.detach(), list(kept.values())
+
+
+def _inner_bytes(kept: list[int]) -> int:
+    """Beside what autograd keeps, a layer's backward pass holds a gradient in and one out."""
+    return math.ceil((sum(kept) + 2 * max(kept, default=0)) / _TRIAL_STUDIES)
 
 
 def network_of(job: Job, findings: int | None = None) -> BuiltNetwork:

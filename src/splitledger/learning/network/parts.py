@@ -99,7 +99,10 @@ class Part:
         for weight in parameters.values():
             weight.data = torch.empty(0)
         self._hollow = module
-        places = module.named_parameters(remove_duplicate=False), module.named_buffers(remove_duplicate=False)
+        places = (
+            module.named_parameters(remove_duplicate=False),
+            module.named_buffers(remove_duplicate=False),
+        )
         held = [id(tensor) for _, tensor in itertools.chain(*places)]
         self._has_ties = len(set(held)) < len(held)  # which take a while to find in each pass
         self._threads = threading.local()
