@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import TypeVar
 
+from splitledger.concurrency import both
 from splitledger.hospital.boundary import Boundary, Parcel, begin_pass
 from splitledger.protocol.models import HospitalModel
 from splitledger.protocol.ports import DeclinedError, Workers
@@ -37,18 +38,27 @@ class Measurement:
         digests = self._so_far.setdefault(server, [])
         try:
             async with self._measuring:
-                for batch in self._batches[len(digests) :]:
-                    activations = await self._workers.run(self._activations, batch)
-                    so_far = digests[-1] if digests else None
-                    digests.append(
-                        await self._boundary.measure(server, self._version, activations, so_far)
-                    )
+                await self._measure_the_rest(server, digests)
             return await use(digests[-1] if digests else None)
         except DeclinedError as declined:
             # The server has restarted, say. Another pass may have begun again already.
             if declined.reason == "not-found" and self._so_far.get(server) is digests:
                 del self._so_far[server]
             raise
+
+    async def _measure_the_rest(self, server: str, digests: list[bytes]) -> None:
+        """A pass needs the digest of the one before, but its bottom can run meanwhile."""
+
+        async def measure(activations: Parcel) -> None:
+            so_far = digests[-1] if digests else None
+            digests.append(await self._boundary.measure(server, self._version, activations, so_far))
+
+        if left := self._batches[len(digests) :]:
+            activations = await self._workers.run(self._activations, left[0])
+            for batch in left[1:]:
+                making = self._workers.run(self._activations, batch)
+                _, activations = await both(measure(activations), making)
+            await measure(activations)
 
     def _activations(self, batch: int) -> Parcel:
         return begin_pass(self._model, self._state, batch)[1]
