@@ -66,7 +66,7 @@ from splitledger.transport.trust import Trust
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 
-LONGEST_RAFT_LOG = 100_000  # entries, which take some 20 minutes under the main job
+LONGEST_RAFT_LOG = 100_000  # entries, which take 7 minutes or more under the main job
 _SLOWEST_BYTES_PER_S = 1 << 20  # at which etcd takes the entries that a bootstrap carries
 _UNREADABLE_CHECKS = 3
 _QUICK_AGAIN_S = 60.0

@@ -92,13 +92,14 @@ class Detours:
 
     def _doubted(self, peers: Peers) -> set[str]:
         """Returns the servers that may be out of reach, if a detour could be needed for that."""
-        zone_of, others = peers.machines.zone_of, peers.ring(peers.name)[1:]
+        zone_of, others = peers.machines.zone_of, {*peers.holders} - {peers.name}
         suspected = {server for server in others if peers.is_suspected(server)}
         unheard = {server for server in others if not peers.is_lately_heard(server)}
+        if not (doubted := suspected | unheard | peers.detours.keys()):
+            return doubted
         # Replicas go to one server after another, so a whole zone is suspected only slowly.
         zones = set(map(zone_of, suspected - unheard))
         beside = {server for server in others if zone_of(server) in zones}
-        doubted = suspected | unheard | peers.detours.keys()
         matters = _is_cut_off(peers, doubted | beside) or _may_hold_all(peers, doubted)
         return doubted if peers.detours or matters else set()
 
