@@ -17,11 +17,15 @@ from splitledger.config.versions import FIRST, NEWEST, SECOND, THIRD
 from splitledger.data.opening import open_hospital
 from splitledger.learning.chains import layers, sequences, tiles
 from splitledger.learning.chains.layers import kernel
+from splitledger.learning.flows import Flow
 from splitledger.learning.tensors import decode, encode, is_missing
 from splitledger.learning.trunk import Trunk
+from splitledger.learning.wire import wire_of
 from splitledger.protocol.models import NonFiniteError
 from tests.learning import beside_the_cut
 from tests.learning.beside_the_cut import BOTTOMS, TRUNKS
+
+LEAVING_WHOLE = "a hook", "no gradient", "a sign"  # of the trunks that begin in tiles
 
 
 @pytest.fixture(autouse=True)
@@ -45,7 +49,7 @@ class Streamed(NamedTuple):
 def whole(job: Job, batch: int) -> list[bytes]:
     """By the network's own `forward`, which PyTorch calls."""
     hospital, trunk = open_hospital(job, job.hospitals[0], bytes(32)), Trunk(job)
-    with mock.patch.object(sequences, "_is_pytorch_plain", lambda: False):
+    with mock.patch.object(sequences, "is_pytorch_plain", lambda: False):
         outer = hospital.begin(hospital.initial_state(), batch)
         inner = trunk.forward(trunk.served(trunk.initial_state()), outer.activations)
         pushed, of_trunk = inner.backward(outer.turn(inner.features))
@@ -86,7 +90,7 @@ def streamed(job: Job, batch: int, chance: random.Random) -> Streamed:
             arriving(arrived)
         told.append(end)
 
-    found = inner.finish(pulled, tell=lambda end: cross(room, end))
+    found = inner.finish(pulled, tell=lambda end, _: cross(room, end))
     cross(found.of_activations, len(into))
     bits = [activations, inner.features, bytes(into), bytes(found.of_trunk), outer.finish(into)]
     return Streamed(bits, len(ends) - 1, len(told) - 2)
@@ -110,11 +114,19 @@ def test_a_bottom_is_tiled_only_if_no_code_could_tell(name: str) -> None:
 def test_a_trunk_is_tiled_only_if_no_code_could_tell(name: str) -> None:
     found = assert_same_bits(job := job_of(trunk=name))
     assert Trunk(job).can_start_early == ("tiled/" in name)
-    leaves_whole = "whole/" in name or name.endswith(("a hook", "no gradient", "a sign"))
+    leaves_whole = "whole/" in name or name.endswith(LEAVING_WHOLE)
     assert (found.tiles_down == 0) == leaves_whole
 
 
-@pytest.mark.parametrize("cut", ["sparse", "bfloat16", "int8", "sparse-int8"])
+@pytest.mark.parametrize("trunk", TRUNKS["tiled"])
+@pytest.mark.parametrize("bottom", ["rectified", "deep"])
+def test_the_gradient_flows_across_a_sparse_cut(bottom: str, trunk: str) -> None:
+    found = assert_same_bits(job_of("sparse", bottom=f"tiled/{bottom}", trunk=f"tiled/{trunk}"))
+    assert len(found.bits[0]) < 0.9 * 7 * 37 * 29 * 8 * 4
+    assert found.tiles_up == 1 and (found.tiles_down == 0) == trunk.endswith(LEAVING_WHOLE)
+
+
+@pytest.mark.parametrize("cut", ["bfloat16", "int8", "sparse-bfloat16", "sparse-int8"])
 def test_other_formats_cross_whole(cut: str) -> None:
     assert assert_same_bits(job_of(cut))[1:] == (1, 0)
 
@@ -155,9 +167,33 @@ def test_a_gradient_that_has_underflowed_does_not_leave_as_a_missing_one(monkeyp
     np.frombuffer(room := aligned_buffer(7 * trunk.cut.activation_bytes), np.float32).fill(1)
     inner, told = trunk.forward(encode(weights), room, may_overwrite=True), []
     pulled = np.full(len(inner.features) // 4, -1e-30, np.float32).tobytes()
-    pushed = inner.finish(pulled, tell=told.append).of_activations
+    pushed = inner.finish(pulled, tell=lambda end, _: told.append(end)).of_activations
     assert is_missing(torch.frombuffer(room, dtype=torch.float32))  # as the kernel has left it
-    assert not told and not any(bytes(pushed))
+    assert not any(told) and not any(bytes(pushed))
+
+
+def test_a_sparse_gradient_whose_kept_values_are_all_minus_zero_does_not_flow() -> None:
+    wire, maps = wire_of("sparse", (4, 3)), torch.ones(2, 3, 4).movedim(-1, 1)
+    maps[:, 0] = 0
+    bitmaps = wire.bitmaps_in(sent := wire.pack(maps))
+    flow = Flow(torch.where(maps == 0, 1.0, -0.0), sent, bitmaps)
+    flow.pack(2)
+    assert flow.final_bytes == 0 and not flow.stands_for(flow.payload)
+
+
+@pytest.mark.parametrize("name", ["tiled/after a norm", "whole/resnet", "whole/coupling unseen"])
+def test_scoring_on_a_reused_module_and_with_no_copy_changes_no_bit(name: str) -> None:
+    job = job_of(bottom=name, trunk="tiled/nested")
+    hospital, trunk = open_hospital(job, job.hospitals[0], bytes(32)), Trunk(job)
+    served, state = trunk.served(trunk.initial_state()), hospital.initial_state()
+
+    def scored(batch: int) -> list[bytes]:
+        sent = hospital.held_out_activations(state, batch)
+        return [trunk.infer(served, sent), bytes(sent), bytes(hospital.begin(state, 0).activations)]
+
+    found = [scored(0), scored(1), scored(0)]
+    with mock.patch.object(sequences, "is_pytorch_plain", lambda: False):
+        assert found == [scored(0), scored(1), scored(0)]
 
 
 @pytest.mark.parametrize("place", [0, -1])

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from splitledger.config.job import Job
 from splitledger.config.versions import SECOND
 from splitledger.errors import BadInputError
-from splitledger.learning import draws, optimisers, privacy, settling, untrained
+from splitledger.learning import draws, flows, optimisers, privacy, settling, untrained
 from splitledger.learning.adding import KEPT
 from splitledger.learning.augmentation import augmented
 from splitledger.learning.chains.sequences import BottomRun
@@ -32,7 +32,6 @@ from splitledger.learning.tensors import (
     decode,
     encode,
     from_wire,
-    is_usable,
     require_finite,
     to_wire,
 )
@@ -315,9 +314,12 @@ class _Pass:
         self._network, self._loss, self._weights, self._key = network, loss, weights, key
         self._targets = torch.tensor(labels)
         require_finite(_AT_THE_START, [weights[name] for name in bottom.initial])
-        run = BottomRun(is_tiled=network.wire.is_plain)
+        run = BottomRun(is_tiled=network.wire.is_exact)
         self._bottom = bottom.train(weights, images, *key, through=run)
         self._last = run.last
+        self._flow: flows.Flow | None = None
+        if self._last and not network.wire.is_plain:  # whose size must be known before it leaves
+            self._last.forward_until(self._last.studies)
         self._head: PartPass | None = None
         self._head_gradients: Tensors = {}
         # The check has seen one pass. A `forward` that takes another way here still loses nothing.
@@ -340,21 +342,23 @@ class _Pass:
         return self._sent, self._making()
 
     def _making(self) -> Making:
-        study_bytes = self._network.cut.activation_bytes
-        for end in self._last.ends_of_tiles(study_bytes) if self._last else ():
-            self._last.forward_until(end)  # type: ignore[union-attr]
-            yield end * study_bytes
-        if not self._last:
+        last, study_bytes = self._last, self._network.cut.activation_bytes
+        if last and self._network.wire.is_plain:
+            for end in last.ends_of_tiles(study_bytes):
+                last.forward_until(end)
+                yield end * study_bytes
+        else:
             yield len(self._sent)
 
     def arriving(self, into: memoryview) -> Arriving:
-        cut = self._network.cut
-        if not (self._last and cut.has_gradient and is_usable(np.frombuffer(into, np.uint8))):
+        wire = self._network.wire
+        if not (self._last and self._network.cut.has_gradient and flows.can_flow(wire, into)):
             return lambda _: None
-        until, study_bytes = self._last.expect(into), cut.activation_bytes
+        self._flow = flow = flows.arriving_in(into, wire, self._bottom.output, self._bitmaps)
+        work_on = self._last.expect(flow.tensor)
 
         def arrived(size_bytes: int) -> None:
-            until(size_bytes // study_bytes)
+            work_on(flow.unpack(size_bytes))
 
         return arrived
 
@@ -379,7 +383,12 @@ class _Pass:
     def finish(self, activation_gradient: Buffer) -> bytes:
         if not self._network.cut.has_gradient:
             return encode(self._head_gradients | self._record)
-        received = self._network.wire.unpack_gradient(activation_gradient, self._bitmaps)
+        flow, self._flow = self._flow, None
+        if flow and flow.stands_for(activation_gradient):
+            flow.unpack(len(activation_gradient))
+            received = flow.tensor
+        else:
+            received = self._network.wire.unpack_gradient(activation_gradient, self._bitmaps)
         gradients = self._bottom.gradients(self._bottom.output, received, self._head)
         require_finite("the bottom's gradient is", gradients.values())
         return encode(without_minus_zero(gradients) | self._head_gradients | self._record)

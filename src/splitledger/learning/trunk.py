@@ -32,14 +32,13 @@ import functools
 import logging
 from collections.abc import Callable, Iterator, Sequence
 
-import numpy as np
 import torch
 from blake3 import blake3
 
 from splitledger.config.job import Job
 from splitledger.config.versions import FIRST, SECOND
 from splitledger.errors import BadInputError
-from splitledger.learning import hyperparameters, optimisers, owners, pooling
+from splitledger.learning import flows, hyperparameters, optimisers, owners, pooling
 from splitledger.learning.adding import HALTED, KEPT, add_up, is_halted, pack_narrowly, served_of
 from splitledger.learning.layout import Allocate, Arrays, header_of, pack, private_memory, views
 from splitledger.learning.measuring import add_batch
@@ -54,7 +53,6 @@ from splitledger.learning.tensors import (
     from_wire,
     in_place,
     is_missing,
-    is_usable,
     pull_back,
     require_finite,
     to_wire,
@@ -75,6 +73,8 @@ from splitledger.protocol.models import (
 from splitledger.protocol.steps import digest
 
 log = logging.getLogger(__name__)
+
+Tell = Callable[[int, int], None]  # how many bytes of a payload are final, and how many it has
 
 # Of the weights. A user's optimiser works on a copy of a state as large as Adam's, and of the sum.
 _OWN_OPTIMISER_COPIES = 6
@@ -376,14 +376,13 @@ class Prepared:
         self.received = network.wire.unpack_with(activations, self.bitmaps)
         self.received.requires_grad_(network.cut.has_gradient)
         self.first = network.trunk.first_layer(weights, self.received)
-        self.study_bytes = network.cut.activation_bytes
-        self.lies_as_sent = network.wire.is_plain and is_usable(
-            np.frombuffer(activations, np.uint8)
-        )
+        self.activations, self._study_bytes = activations, network.cut.activation_bytes
+        self.can_flow = flows.can_flow(network.wire, activations)
 
     def arrived(self, size_bytes: int) -> None:
-        if self.first and self.lies_as_sent:
-            self.first.forward_until(size_bytes // self.study_bytes)
+        """Only if the trunk `can_start_early`."""
+        if self.first and self.can_flow:
+            self.first.forward_until(size_bytes // self._study_bytes)
 
 
 class Pass:
@@ -401,8 +400,10 @@ class Pass:
         forward.output = forward.output.float()
         # Every activation reaches every feature of its study, so 16 MiB need not be searched.
         require_finite("the activations or the trunk's features are", [forward.output])
-        self._held = [(prepared, forward)]
-        self._may_overwrite = may_overwrite
+        first = prepared.first if may_overwrite and network.cut.has_gradient else None
+        given = received, prepared.activations, prepared.bitmaps
+        flow = flows.Flow(*given) if first and prepared.can_flow else None
+        self._held = [(received, forward, prepared.weights, prepared.bitmaps, first, flow)]
         self._network, self._centring, self._pack = network, centring, pack_gradient
         self._as_logits, self.gradient_norm = as_logits, 0.0
         self.features = bytes(to_wire(forward.output))
@@ -416,9 +417,9 @@ class Pass:
         feature_gradient: Buffer,
         allocate: Allocate | None = None,
         leaving: Leaving | None = None,
-        tell: Callable[[int], None] = lambda _: None,
+        tell: Tell = lambda *_: None,
     ) -> Gradients:
-        """`tell` may be told how many first bytes of the activations have become their gradient."""
+        """`tell` may be told that the activations' first bytes have become their gradient."""
         found = self._backward(feature_gradient, allocate or private_memory, tell)
         return Gradients(*found, digest(found[1]))
 
@@ -427,19 +428,18 @@ class Pass:
         self,
         feature_gradient: Buffer,
         allocate: Allocate,
-        tell: Callable[[int], None] = lambda _: None,
+        tell: Tell = lambda *_: None,
     ) -> tuple[memoryview, Buffer]:
-        prepared, forward = self._held.pop()
-        network, received, weights, reported = (
-            self._network,
-            prepared.received,
-            prepared.weights,
-            {},
-        )
-        if prepared.first and self._may_overwrite:
-            study_bytes = prepared.study_bytes
-            told = tell if prepared.lies_as_sent else lambda _: None
-            prepared.first.give_up_inputs(lambda studies: told(studies * study_bytes))
+        received, forward, weights, bitmaps, first, flow = self._held.pop()
+        network, reported = self._network, {}
+
+        def pass_on(studies: int) -> None:
+            if flow:
+                flow.pack(studies)
+                tell(flow.final_bytes, len(flow.payload))
+
+        if first:
+            first.give_up_inputs(pass_on)
         pulled = from_wire(feature_gradient, network.feature_shape)
         if network.choice.one_model:
             logits = self._as_logits(forward.output.detach()) if self._as_logits else None
@@ -455,4 +455,6 @@ class Pass:
         table = self._pack(arrays, allocate)
         if not wanted:
             return memoryview(b""), table
-        return network.wire.pack_gradient(found["activations"], prepared.bitmaps), table
+        if flow and flow.final_bytes == len(flow.payload):
+            return flow.payload, table
+        return network.wire.pack_gradient(found["activations"], bitmaps), table

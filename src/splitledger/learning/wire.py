@@ -46,6 +46,11 @@ class Wire:
         return type(self) is Wire
 
     @property
+    def is_exact(self) -> bool:
+        """Whether it rounds no value."""
+        return self.cut.value_bytes == self.value_bytes == 4
+
+    @property
     def scale_bytes(self) -> int:
         """Of one study. The scales of all studies come before all values."""
         return 0

@@ -269,14 +269,14 @@ class _Computer:
                 self._head_start[1].arrived(order.arrived_bytes)
 
     def _backward(self, begun: "Pass", room: memoryview, order: Order, pulled: Buffer) -> Answer:
-        next_bytes = len(room) // _FIRST_TOLD_PART
+        told_bytes = 0
 
-        def tell(final_bytes: int) -> None:
+        def tell(final_bytes: int, size_bytes: int) -> None:
             """Ever more seldom, as it gains on the wire and each word wakes the server."""
-            nonlocal next_bytes
-            if order.tells_progress and next_bytes <= final_bytes < len(room):
-                send(self._socket, Made(final_bytes, len(room)), b"")
-                next_bytes = 2 * final_bytes
+            nonlocal told_bytes
+            least_bytes = max(2 * told_bytes, size_bytes / _FIRST_TOLD_PART)
+            if order.tells_progress and least_bytes <= final_bytes < size_bytes:
+                send(self._socket, Made(told_bytes := final_bytes, size_bytes), b"")
 
         packed, gradient, named = begun.finish(pulled, self._room_for_gradient, tell=tell)
         room[: len(packed)] = packed

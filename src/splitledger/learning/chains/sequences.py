@@ -37,18 +37,29 @@ def _functions_behind_the_layers() -> list[object]:
 _PYTORCHS_OWN = _functions_behind_the_layers()  # before any user's code has been imported
 
 
+def is_all_plain(module: nn.Module) -> bool:
+    """Whether it has no code but PyTorch's own, which carries nothing from one pass to the next."""
+    return all(
+        type(each).__module__.startswith("torch.nn.modules.") and _is_plain(each, type(each))
+        for each in module.modules()
+    )
+
+
+def leading_convolution(module: Any, name: str = "") -> tuple[str, nn.Module] | None:
+    """Returns its name and the layer, if that is all that ever sees the module's input."""
+    while _is_plain(module, nn.Sequential) and module._modules:
+        place, module = next(iter(module._modules.items()))
+        name = f"{name}.{place}"
+    return (name, module) if _is_plain(module, *_CONVOLUTIONS) and is_pytorch_plain() else None
+
+
 def first_layer(
     trunk: nn.Module, weights: Mapping[str, Tensor], inputs: Tensor
 ) -> FirstLayer | None:
     """Returns it, if it can be tiled. The module is hollow, and the inputs need not have come."""
-    if not _is_pytorch_plain():
+    if (found := leading_convolution(trunk, "trunk")) is None:
         return None
-    name, first = "trunk", trunk
-    while _is_plain(first, nn.Sequential) and first._modules:
-        place, inner = next(iter(first._modules.items()))
-        name, first = f"{name}.{place}", inner  # type: ignore[assignment]
-    if not _is_plain(first, *_CONVOLUTIONS):
-        return None
+    name, first = found
     weight, bias = weights.get(f"{name}.weight"), weights.get(f"{name}.bias")
     if weight is None or (bias is None) != (first.bias is None):  # it keeps one as a constant
         return None
@@ -74,7 +85,7 @@ class BottomRun:
         self.last: LastLayer | None = None
 
     def __call__(self, bottom: nn.Module, values: Any) -> Any:
-        if not _is_pytorch_plain():
+        if not is_pytorch_plain():
             return bottom(values)
         left: list[Any] = [bottom]
         is_first, has_sibling = True, False
@@ -115,7 +126,7 @@ def _is_plain(layer: object, *kinds: type) -> bool:
     return type(layer) in kinds and not any(map(vars(layer).get, (*_REPLACEMENTS, *_HOOKS)))
 
 
-def _is_pytorch_plain() -> bool:
+def is_pytorch_plain() -> bool:
     has_hook = nn.modules.module._has_any_global_hook()  # type: ignore[no-untyped-call]
     return not has_hook and _functions_behind_the_layers() == _PYTORCHS_OWN
 

@@ -11,7 +11,6 @@ the layers for which that holds.
 from collections.abc import Callable
 from typing import Any
 
-import numpy as np
 import torch
 from torch import Tensor
 
@@ -58,7 +57,8 @@ class _Tiles:
 
     def __call__(self, inputs: Tensor, weight: Tensor, bias: Tensor | None) -> Tensor:
         """Returns the output, as a part of autograd's graph. The arguments have the same values."""
-        output: Tensor = _Convolution.apply(self, inputs, weight, bias)  # type: ignore[no-untyped-call]
+        function = TiledConvolution if self.gates is None else TiledConvolutionRelu
+        output: Tensor = function.apply(self, inputs, weight, bias)  # type: ignore[no-untyped-call]
         return output
 
     def ends_of_tiles(self, study_bytes: int) -> list[int]:
@@ -97,7 +97,7 @@ class FirstLayer(_Tiles):
         # A tile is read for the weights' gradient, and is still in the cache as it is replaced.
         for end in self.ends_of_tiles(self.inputs[0].nbytes):
             before = gradients.done_studies
-            if gradients.until(end) > before and not _is_minus_zero(self.inputs.flat[0]):
+            if gradients.until(end) > before:
                 tell(gradients.done_studies)
         return gradients.of_all()
 
@@ -107,12 +107,10 @@ class LastLayer(_Tiles):
 
     _early: "_Gradients | None" = None
 
-    def expect(self, gradient: memoryview) -> Callable[[int], object]:
+    def expect(self, gradient: Tensor) -> Callable[[int], object]:
         """Returns a function that works on so many of the first studies, which have arrived."""
         self.forward_until(self.studies)
-        as_sent = np.moveaxis(self._outputs, 1, -1).shape
-        pulled = np.moveaxis(np.frombuffer(gradient, np.float32).reshape(as_sent), -1, 1)
-        self._early = _Gradients(self, pulled)
+        self._early = _Gradients(self, gradient.numpy())
         return self._early.until
 
     def backward(self, node: Any, pulled: Array, inputs: Tensor, weight: Tensor) -> Found:
@@ -167,7 +165,7 @@ class _Gradients:
         return inputs, weight, bias
 
 
-class _Convolution(torch.autograd.Function):
+class TiledConvolution(torch.autograd.Function):
     @staticmethod
     def forward(
         context: Any, tiles: _Tiles, inputs: Tensor, weight: Tensor, bias: Tensor | None
@@ -190,6 +188,10 @@ class _Convolution(torch.autograd.Function):
         return None, *torch.ops.aten.convolution_backward(gradient, inputs, weight, *settings)
 
 
+class TiledConvolutionRelu(TiledConvolution):
+    """Its name in the graph tells `network/zeros.py` that a ReLU comes last."""
+
+
 def _empty(shape: tuple[int, ...]) -> Array:
     """In PyTorch's memory, as a kernel that reads it may choose its path by the alignment."""
     return torch.empty(shape, dtype=torch.float32, device="cpu").numpy()
@@ -199,8 +201,3 @@ def _has_hooks(node: Any) -> bool:
     """The next layer's `register_backward_hook` may add one, to change what this one returns."""
     with node.register_hook(lambda *_: None) as handle:
         return len(handle.hooks_dict_ref()) > 1
-
-
-def _is_minus_zero(value: np.float32) -> bool:
-    """A gradient that has only such values is changed afterwards: see `tensors.pull_back`."""
-    return not value and bool(np.signbit(value))

@@ -36,8 +36,9 @@ from torch.utils._pytree import tree_map
 
 from splitledger.config.versions import FIRST, SECOND
 from splitledger.errors import BadInputError
+from splitledger.learning.chains import sequences
 from splitledger.learning.chains.routing import using_chains
-from splitledger.learning.chains.sequences import BottomRun, first_layer, run_trunk
+from splitledger.learning.chains.sequences import BottomRun
 from splitledger.learning.chains.tiles import FirstLayer
 from splitledger.learning.network.cutting import Piece, keeping_autocast
 from splitledger.learning.network.definition import PartName
@@ -83,6 +84,7 @@ class Part:
             for hook in (weight._backward_hooks or {}).values()
         ]
         self._names = {id(weight): each for each, weight in parameters.items()}
+        self._is_all_plain = sequences.is_all_plain(module)  # before it has any hook of ours
         self.momenta = _take_over_statistics(name, module)
         buffers = dict(module.named_buffers(name))
         weights = parameters | {each: buffers[each] for each in self.momenta}
@@ -111,7 +113,9 @@ class Part:
         """The trunk's, if it can be tiled. It is for this thread's next `train` of the same."""
         with self._kernels():
             module = self._module_for_a_pass(training=True)
-            return first_layer(module, weights, inputs) if self.takes_channels_last else None
+            return (
+                sequences.first_layer(module, weights, inputs) if self.takes_channels_last else None
+            )
 
     def train(
         self,
@@ -199,9 +203,12 @@ class Part:
         through: FirstLayer | BottomRun | None = None,
     ) -> list[Tensor]:
         """Returns the output, and after it any skips. A step leaves statistics in `weights`."""
+        is_only_read = isinstance(through, FirstLayer) or (
+            self._is_all_plain and sequences.leading_convolution(self._hollow)
+        )
         if not self.takes_channels_last:
             inputs = inputs.clone(memory_format=torch.contiguous_format)
-        elif (self.copies_input or not training) and not isinstance(through, FirstLayer):
+        elif (self.copies_input or not training) and not (is_only_read and _is_dense(inputs)):
             inputs = inputs.clone()
         layout = torch.preserve_format if self.takes_channels_last else torch.contiguous_format
         given = (inputs, *(skip.clone(memory_format=layout) for skip in skips))  # to be written to
@@ -212,7 +219,7 @@ class Part:
         lending = _reparametrize_module(module, lent, tie_weights=self._has_ties)
         with alone(self.is_users), self._kernels(), chance, lending:
             if isinstance(through, FirstLayer):
-                output = run_trunk(through, module, *given)
+                output = sequences.run_trunk(through, module, *given)
             else:
                 output = through(module, *given) if through else module(*given)
         if training and not self.trusts_its_trial:  # a layer may have had a copy, or made a new one
@@ -221,9 +228,14 @@ class Part:
         return list(output) if self.has_skips else [output]
 
     def _module_for_a_pass(self, training: bool) -> nn.Module:
-        if not training:
+        is_reusable = self._is_all_plain and sequences.is_pytorch_plain()
+        if not training and is_reusable:
+            if not hasattr(self._threads, "scoring"):
+                self._threads.scoring = copy.deepcopy(self._hollow)
+            module = self._threads.scoring
+        elif not training:
             module = copy.deepcopy(self._hollow)
-        elif self.name == "bottom" and not self.trusts_its_trial:
+        elif self.name == "bottom" and not (self.trusts_its_trial or is_reusable):
             # Other steps go forward before this one goes back, and may set the same attributes.
             module = self._new_module()
         else:
@@ -237,6 +249,11 @@ class Part:
         forbids_draws = self.keys_draws and not self.trusts_its_trial
         with self._kernels(), NoDraws() if forbids_draws else contextlib.nullcontext():
             yield
+
+
+def _is_dense(maps: Tensor) -> bool:
+    """Whether a copy would lie just as it does, and so would meet the same kernels."""
+    return maps.movedim(1, -1).is_contiguous() and maps.data_ptr() % 64 == 0
 
 
 @contextlib.contextmanager
