@@ -265,7 +265,7 @@ the node soon turns slow again, up to 32 times the original. If a hospital has b
 ### Scheduling
 
 A step needs a *credit* from the coordinator before it reads any weights, and holds the credit until its `Save` is
-proposed. The pure function in [`protocol/scheduler.py`](../src/splitledger/protocol/scheduler.py) hands out credits
+proposed. The pure function in `protocol/scheduler.py` hands out credits
 by four rules:
 
 1. **Few steps run at once,** which limits staleness. Each server offers a number of credits, and the job limits their

@@ -209,7 +209,7 @@ def take_a_second_grant(evidence: Evidence) -> None:
 
 def report_a_save_without_its_vote(evidence: Evidence) -> None:
     for line in lines(evidence, "trunk", "sent", "Report"):
-        for save in (entry for entry in line["message"][5] if entry[0] == "Save"):
+        for save in (entry for entry in line["message"][2] if entry[0] == "Save"):
             save[8] = "00" * 16
 
 
@@ -219,7 +219,7 @@ def pad_a_voucher(evidence: Evidence, field: int) -> None:
 
 
 def report_a_save_that_it_did_not_grant(evidence: Evidence) -> None:
-    reports = (line["message"][5] for line in lines(evidence, "trunk", "sent", "Report"))
+    reports = (line["message"][2] for line in lines(evidence, "trunk", "sent", "Report"))
     entries = next(each for each in reports if each and each[0][0] == "Save")
     entries.append(["Save", [["hospital-0", 1, 9999], 0], *entries[0][2:]])
 

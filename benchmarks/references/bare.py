@@ -23,14 +23,12 @@ from splitledger.hospital import process as hospital_process
 from splitledger.hospital.node import HospitalPorts
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.protocol import messages
-from splitledger.protocol.budget import Budget, bytes_for_passes
+from splitledger.protocol.budget import bytes_for_passes
 from splitledger.protocol.ports import Channel, LinkError
-from splitledger.protocol.scheduler import FULL
 from splitledger.protocol.steps import Blob
 from splitledger.trunk import process as trunk_process
 from splitledger.trunk.aggregation.versions import FAN_OUT
 from splitledger.trunk.forks import ForkedTrunk
-from splitledger.trunk.passes.admission import Admission, Granted
 from splitledger.trunk.server import ServerPorts
 
 T = TypeVar("T")
@@ -96,9 +94,8 @@ class Server:
         pass_bytes = self._model.held_bytes(USUAL_BATCH_SIZE)
         limit_bytes = bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, len(self._served))
         self.bytes_for_passes = limit_bytes
-        whole_passes = Budget(limit_bytes, 1.0, job.in_flight, pass_bytes, room_bytes=pass_bytes)
-        self._admission = Admission(whole_passes, job.usual_lease_s)
-        self._credits = asyncio.Semaphore(math.ceil(FULL * _pick(handed, int)))
+        running = min(limit_bytes // pass_bytes, math.ceil(1.5 * _pick(handed, int)))
+        self._credits = asyncio.Semaphore(running)
         self._sums: collections.deque[tuple[int, bytes]] = collections.deque(maxlen=256)
         self._changed = Signal()
 
@@ -109,11 +106,8 @@ class Server:
     async def _answer(self, channel: Channel, opening: messages.Message) -> None:
         match opening:
             case messages.Recompute():
-                async with (
-                    self._credits,
-                    self._admission.admit(channel) as granted,
-                ):
-                    await self._pass(granted)
+                async with self._credits:
+                    await self._pass(channel)
             case messages.Store():
                 self._sums.append((int(opening.blob.label), bytes(await channel.receive_payload())))
                 self._changed.notify()
@@ -122,9 +116,10 @@ class Server:
                 await self._changed.until(lambda: self._version > opening.version)
                 await channel.send(messages.Version(self._version), self._served)
 
-    async def _pass(self, granted: Granted) -> None:
-        run, channel = self._ports.passes.run, granted.channel
-        await granted.announced()
+    async def _pass(self, channel: Channel) -> None:
+        run = self._ports.passes.run
+        await channel.send(messages.Grant())
+        await channel.receive(messages.Activations)
         room = self._model.room(parties.CUT_BYTES)
         activations = await channel.receive_payload(parties.CUT_BYTES, into=room)
         trunk_pass = await run(self._model.forward, self._served, activations)

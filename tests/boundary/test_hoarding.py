@@ -74,7 +74,7 @@ class Hoarder:
         submission = self._signer.signed(Submission(step, 0))
         with contextlib.suppress(LinkError):
             async with self._network.dial(server) as channel:
-                await channel.send(Ask(ticket, 0, may_move=False))
+                await channel.send(Ask(ticket, 0))
                 await channel.receive(Grant)
                 answered.set()
                 await channel.send(Activations(0, submission), own.activations)

@@ -17,12 +17,12 @@ from splitledger.protocol.messages import (
     Addresses,
     Attach,
     Content,
-    Credits,
     Done,
     Grant,
     Inspect,
     Message,
     OtherRelease,
+    Redirect,
 )
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network
 from splitledger.transport.channel import MAX_MESSAGE_BYTES
@@ -155,7 +155,7 @@ async def test_posting_to_a_peer_that_does_not_read_ends_the_conversation(bench:
         with pytest.raises(LinkError, match="stopped reading"):
             async with network.dial(SERVER) as channel:
                 for _ in range(1000):
-                    channel.post(Credits({0: "x" * 100_000}))
+                    channel.post(Redirect(["x" * 100_000]))
 
 
 @on_both

@@ -25,7 +25,7 @@ RSS_SLACK_MIB = 256  # versions, sums and kernels, none of which grow with the l
 _STEP = r"\[\[H N N\] N\]"
 _STEPS = rf"\[({_STEP} ?){{0,64}}\]"
 _SAYINGS = re.compile(
-    rf"\[(Ask \[N N\] N (True|False) N N N|Recompute N N (True|False) (None|D) (True|False)"
+    rf"\[(Ask \[N N\] N N N N N|Recompute N N (True|False) (None|D) (True|False)"
     rf"|Activations N (None|\[{_STEP} N S\])"
     rf"|FeatureGradient None N|Vote {_STEP} N N D D S"
     r"|Follow N N D (True|False)|AskRevoked \[N N N\]|AskSnapshots|Failure R"
@@ -45,14 +45,10 @@ _REASONS = {
 
 class Report(NamedTuple):
     health: list
-    credits: int
-    waiting: list
-    running: list
     entries: list
     hospitals: list[str]
     absences: dict | None
-    memory: list
-    turned_away: list
+    work: list | None
     delays: list | None
     present: list[str]
     stopped: list[str]
@@ -71,7 +67,7 @@ class Heartbeat(NamedTuple):
     addresses: dict
     facts_hash: str
     absences: dict | None
-    slowness: list
+    plan: list
     pruned: int
     stragglers: list
 

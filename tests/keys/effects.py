@@ -30,8 +30,7 @@ from splitledger.learning.tensors import decode
 from splitledger.ledger.member.pace import Pace
 from splitledger.operations.estimates import Estimate, _is_pruned
 from splitledger.operations.sizing import as_begun, sized
-from splitledger.protocol.lags import longest_lag_s
-from splitledger.protocol.messages import Slowness
+from splitledger.protocol.timetable import longest_lag_s
 from splitledger.trunk.forks import ForkedTrunk
 from tests.simulation.machines import Alliance
 from tests.simulation.test_slow_passes import finishes, running
@@ -155,7 +154,7 @@ def snapshots(path: Path) -> object:
 def waits(path: Path) -> object:
     """How long a server bears with a lagging hospital, and etcd with a silent leader."""
     with _adopted(load_job(path)):
-        return longest_lag_s(Slowness(quickest_s=0.1)), Pace().election_s
+        return longest_lag_s(quickest_s=0.1), Pace().election_s
 
 
 @contextlib.contextmanager

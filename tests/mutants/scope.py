@@ -39,7 +39,6 @@ SCOPES = {
     "protocol/accounts.py": Scope(RULES),
     "protocol/alliance.py": Scope(QUEUE),
     "protocol/generations.py": Scope(["tests/protocol", "tests/ledger/test_rules.py", *SERVER]),
-    "protocol/lags.py": Scope(["tests/protocol/test_lags.py"]),
     "protocol/lease.py": Scope(RULES),
     "protocol/machines.py": Scope(["tests/protocol", "tests/ledger/test_rules.py", *SERVER]),
     "protocol/models.py": Scope(CUT, only=("bitmap_bytes", "gradient_bytes", "may_weigh", "split")),

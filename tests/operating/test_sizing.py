@@ -15,7 +15,7 @@ from splitledger.operations import sizing
 from splitledger.operations.provision import provision
 from splitledger.operations.sizing import Needs, Sizing
 from splitledger.protocol.models import TrunkSizes
-from splitledger.protocol.scheduler import Means, offer
+from splitledger.protocol.timetable import Means, offer
 from splitledger.trunk import capacity
 from tests.repository import ROOT
 

@@ -5,7 +5,7 @@ import pytest
 from splitledger.config import timing
 from splitledger.config.job import load_job
 from splitledger.errors import BadInputError
-from splitledger.protocol.budget import Budget, Claim
+from tests.protocol.test_timetable import Server
 
 
 @pytest.mark.parametrize("line", ["silence_s = 0.3", "failover_s = 0.5", "election_s = 1.9"])
@@ -16,8 +16,10 @@ def test_a_timeout_that_contradicts_another_is_refused(tmp_path, line: str) -> N
 
 
 def test_an_adopted_timeout_is_used(monkeypatch) -> None:
-    silent, needy = Claim("a", 1, lambda: 1.0), Claim("b", 1, lambda: 0.0)
-    budget = Budget(1, 1.0, 4, waiting=[needy], held=[silent])
-    assert budget.to_reclaim(now_s=0) == [silent]
+    server = Server(passes=1)
+    silent, _ = server.ask("a"), server.ask("b")
+    server.grant(now_s=0)
+    silent.silent_s = lambda: 1.0
+    assert server.reclaimed(now_s=0) == [silent]
     monkeypatch.setattr(timing, "_adopted", timing.Timing(reclaim_s=2.0))
-    assert budget.to_reclaim(now_s=0) == []
+    assert server.reclaimed(now_s=0) == []

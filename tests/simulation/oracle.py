@@ -125,7 +125,7 @@ class Oracle:
             case messages.Activations(submission=messages.Submission(step=step)):
                 self._took_grant(end.other, step)
             case messages.Redirect():
-                self._world.seen["step redirected"] += message.server is not None
+                self._world.seen["step redirected"] += 1
             case messages.ActivationGradient():
                 self._held_bytes[end.process].pop(end, None)
             case messages.Vote():

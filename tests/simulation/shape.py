@@ -33,7 +33,7 @@ _CONSTANTS: dict[tuple[str, ...], list[float]] = {
         16,
     ],
     ("trunk.aggregation.sums._MOST_BUFFERS",): [2, 10],  # for one or four terms at once
-    ("protocol.scheduler.FULL",): [1.0, 1.5],
+    ("protocol.homes.WORTH",): [0.0, 0.04],
     ("trunk.aggregation.sums._MEMORY_BYTES",): [1, 24 << 20],
     ("trunk.aggregation.versions.FAN_OUT",): [1, 4],
     ("trunk.aggregation.states._SMALL_STATES_KEPT",): [1, 4],

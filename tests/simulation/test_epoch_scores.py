@@ -12,7 +12,7 @@ from splitledger.config.versions import FIRST, NEWEST, Versions
 from splitledger.hospital.attempt import Attempts
 from splitledger.hospital.store import Store
 from splitledger.protocol.entries import Resume, encode
-from splitledger.protocol.leads import START_S
+from splitledger.protocol.planner import START_S
 from tests.simulation import machines
 from tests.simulation.disk import FakeParts
 from tests.simulation.machines import Alliance

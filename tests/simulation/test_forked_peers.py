@@ -56,7 +56,7 @@ def test_an_open_job_keeps_all_whatever_a_server_of_another_history_says(positio
         before, away = stored(), {SITE: m.Absence(FAR, FAR)}
         healths = {s.name: m.Health(FAR, True, s.free_bytes > 0) for s in alliance.servers}
         beat = m.Heartbeat(True, healths, position, OTHER_HASH, {}, absences=away, pruned=FAR)
-        report = m.Report(healths[forked.name], 9, [], [], [], [], away)
+        report = m.Report(healths[forked.name], [], [], away, m.Work(credits=9))
         process = Process(alliance.world, forked.name, forked.host)
         network, heard = FakeNetwork(alliance.wires, process, healths), set[str]()
 
@@ -73,7 +73,7 @@ def test_an_open_job_keeps_all_whatever_a_server_of_another_history_says(positio
                     await (sending or channel.send(opening))
                     heard.add(type(await channel.receive_any()).__name__)
                     if isinstance(opening, m.Attach):
-                        await keep_saying(channel, beat, m.Credits({0: forked.name}))
+                        await keep_saying(channel, beat)
 
         async def answer(channel: Channel, opening: m.Message) -> None:
             if isinstance(opening, m.Attach):

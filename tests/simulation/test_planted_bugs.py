@@ -39,6 +39,7 @@ from splitledger.protocol.lease import Lease
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.rounds import by_first_of_shard
 from splitledger.protocol.state import State
+from splitledger.protocol.timetable import Timetable
 from splitledger.storage.blobs import BlobStore
 from splitledger.trunk.aggregation import sums
 from splitledger.trunk.aggregation.snapshots import Snapshots
@@ -565,7 +566,7 @@ def private_gradient_in_the_vote(patch: Patch) -> None:
 
 @breaks("memory")
 def no_budget_for_rooms(patch: Patch) -> None:
-    patch.setattr(Budget, "_fits", lambda self, claim, now_s: True)
+    patch.setattr(Budget, "grant_room", lambda self, claim, _: not self.held.append(claim))
 
 
 @breaks("memory")
@@ -576,12 +577,12 @@ def rooms_weigh_nothing(patch: Patch) -> None:
 
 @breaks("memory")
 def no_budget_for_workspaces(patch: Patch) -> None:
-    patch.setattr(Budget, "_make_way", lambda self, size_bytes, now_s: True)
+    patch.setattr(Budget, "_make_way", lambda self, size_bytes, is_late: True)
 
 
 @breaks("stall", seeds=STALL_SEEDS)
 def silent_hospital_keeps_its_memory(patch: Patch) -> None:
-    patch.setattr(Budget, "to_reclaim", lambda self, now_s: [])
+    patch.setattr(Timetable, "to_reclaim", lambda self, now_s: [])
 
 
 @breaks("stall", seeds=STALL_SEEDS)

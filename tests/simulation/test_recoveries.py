@@ -16,6 +16,7 @@ from splitledger.protocol.messages import Item
 from splitledger.protocol.ports import DeclinedError
 from splitledger.trunk.log import reader
 from splitledger.trunk.passes.admission import Admission
+from tests.protocol.test_timetable import idle_server
 from tests.simulation.machines import Alliance
 from tests.simulation.outsiders import Operator
 from tests.simulation.raft import Etcd, Log
@@ -224,12 +225,14 @@ def test_a_command_goes_by_no_server_that_is_behind_an_earlier_answer() -> None:
 @alone
 async def test_a_hospital_that_is_not_heard_is_granted_nothing(_: Lone) -> None:
     """A grant that crossed a one-way cut once kept it at a deaf server for 2 s more."""
-    admission = Admission(budget := Budget(1, 1.0, 1, 1, 1), 10.0)
+    admission = Admission(budget := Budget(1, 1, 1), 1, 10.0, idle_server)
+    looking = asyncio.create_task(admission.run())
     channel = mock.Mock(peer="hospital-0", silent_s=lambda: timing().reclaim_s)
     with pytest.raises(DeclinedError, match="not-ready"):
         async with admission.admit(channel, lease_s=10.0):
             pass
-    assert not budget.held
+    looking.cancel()
+    assert not budget.peak_bytes
 
 
 @alone

@@ -141,7 +141,7 @@ def test_an_early_grant_does_not_wait_for_a_slow_bottom(monkeypatch) -> None:
     assert len(idle_s) > 10 and statistics.mean(idle_s) < 0.3
 
 
-def test_a_grant_whose_step_does_not_come_is_given_back_and_nothing_is_refused(monkeypatch) -> None:
+def test_no_grant_lies_idle_while_the_ledger_is_away_and_nothing_is_refused(monkeypatch) -> None:
     with far_away(monkeypatch) as alliance:
         world, grants = alliance.world, watch_grants(alliance)
         links = [(member, server) for member in MEMBERS for server in alliance.shape.job.servers]
@@ -151,7 +151,7 @@ def test_a_grant_whose_step_does_not_come_is_given_back_and_nothing_is_refused(m
         saved = outcomes(alliance)["saved"]
         world.run(lambda: world.now_s > 15)
         held_s = [at_s[1] - at_s[0] - ROUND_TRIP_S / 2 for at_s in grants.values() if len(at_s) > 1]
-        assert max(held_s) == pytest.approx(timing().reclaim_s / 2, abs=0.01)
+        assert max(held_s) < timing().reclaim_s / 2 + 0.01
         assert outcomes(alliance).keys() == {"saved"} and outcomes(alliance)["saved"] > saved
 
 
@@ -163,8 +163,12 @@ def test_a_hospital_whose_bottom_turns_slow_stops_asking_too_early(monkeypatch) 
         return await run(workers, function, *args)
 
     with far_away(monkeypatch, in_flight=1) as alliance:
+        grants = watch_grants(alliance)
         monkeypatch.setattr(FakeWorkers, "run", slowly)
         alliance.world.run(lambda: alliance.world.now_s > 14)
+        held_s = [at_s[1] - at_s[0] - ROUND_TRIP_S / 2 for at_s in grants.values() if len(at_s) > 1]
+        assert max(held_s) == pytest.approx(timing().reclaim_s / 2, abs=0.01)  # and is given back
+        assert outcomes(alliance).keys() == {"saved"}
         saved, grants = outcomes(alliance)["saved"], watch_grants(alliance)
         alliance.world.run(lambda: alliance.world.now_s > 30)
         assert len(grants) <= outcomes(alliance)["saved"] - saved + 1

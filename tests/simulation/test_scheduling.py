@@ -1,4 +1,4 @@
-"""What the scheduler is for, in the simulator's exact time. Without it these figures are missed."""
+"""What the timetable is for, in the simulator's exact time. Without it these figures are missed."""
 
 import asyncio
 import contextlib
@@ -13,7 +13,8 @@ from msgspec.structs import replace
 from splitledger.config.job import USUAL_BATCH_SIZE, Job
 from splitledger.config.training import Training
 from splitledger.hospital.boundary import Exchange
-from splitledger.protocol import points, scheduler
+from splitledger.protocol import points
+from splitledger.protocol.timetable import Timetable
 from tests.signing import signing_by_hashes
 from tests.simulation.machines import Alliance, FakeWorkers
 from tests.simulation.run import STALL_COST_S
@@ -27,9 +28,7 @@ FROM_S, FOR_S = 5.0, 30.0
 @pytest.fixture(params=[True, False], ids=["scheduled", "every-request-granted-at-once"])
 def is_scheduled(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> bool:
     if not request.param:
-        monkeypatch.setattr(
-            scheduler, "schedule", lambda now, _: {step: step.server for step in now.waiting}
-        )
+        monkeypatch.setattr(Timetable, "_due", lambda timetable, *_: [*timetable.waiting])
     return request.param
 
 

@@ -84,8 +84,13 @@ class Scene:
         return lambda: self.alliance.wires.cuts.subtract(links)
 
     def prefer(self, server: Machine) -> None:
+        """The hospitals ask there while they trust it, whatever the coordinator plans."""
         choose = Servers.choose
-        self.patch.setattr(Servers, "choose", lambda own, to=None: choose(own, to or server.name))
+
+        def choosing(own: Servers) -> str:
+            return server.name if server.name in own._trusted() else choose(own)
+
+        self.patch.setattr(Servers, "choose", choosing)
 
     # Each slows a server, and is named as the cause that the coordinator should find.
 
@@ -224,7 +229,7 @@ def test_a_server_that_computes_slowly_but_wakes_on_time_is_named(scene) -> None
 
 def test_no_step_waits_at_a_server_that_only_the_hospitals_still_hear(scene) -> None:
     """Its link is so crowded that only keepalives get through."""
-    receive_any, choose = End.receive_any, Servers.choose
+    receive_any = End.receive_any
 
     async def never_from_it(end: End):
         message = await receive_any(end)
@@ -234,9 +239,7 @@ def test_no_step_waits_at_a_server_that_only_the_hospitals_still_hear(scene) -> 
             scene.alliance.wires.refresh()
         return await asyncio.Future() if is_held else message
 
-    scene.patch.setattr(
-        Servers, "choose", lambda self, named=None: choose(self, named or "trunk-3")
-    )
+    scene.prefer(scene.servers[3])
     scene.patch.setattr(End, "receive_any", never_from_it)
     scene.require_little_cost()
     assert any(scene.alliance.wires.cuts.values())
@@ -245,7 +248,7 @@ def test_no_step_waits_at_a_server_that_only_the_hospitals_still_hear(scene) -> 
 @pytest.mark.parametrize("awaited", ["connection", "answer"])
 def test_no_ask_waits_at_a_server_that_has_turned_slow(scene, awaited: str) -> None:
     """Something arrives often enough that the server is never silent."""
-    dial, ask, choose, server = Boundary.step_at, Exchange.ask, Servers.choose, scene.servers[3]
+    dial, ask, server = Boundary.step_at, Exchange.ask, scene.servers[3]
     held: list[Exchange] = []
 
     @contextlib.asynccontextmanager
@@ -261,7 +264,7 @@ def test_no_ask_waits_at_a_server_that_has_turned_slow(scene, awaited: str) -> N
             await asyncio.sleep(7)
         return await ask(exchange, message)
 
-    scene.patch.setattr(Servers, "choose", lambda self, to=None: choose(self, to or server.name))
+    scene.prefer(server)
     scene.patch.setattr(Boundary, "step_at", dialling)
     scene.patch.setattr(Exchange, "ask", asking)
     scene.processor(server)
@@ -334,6 +337,9 @@ def test_the_servers_leave_a_member_that_says_it_is_slow(scene) -> None:
     scene.patch.setattr(Coordinator, "_find_stragglers", having_heard)
     scene.run_until(STRUCK_S + 3)
     assert scene.slow == {"ledger-0": "commits"}
+    steps = scene.alliance.oracle.replay.steps  # a server leaves when the log next grows
+    saved = len(steps)
+    scene.world.run(lambda: len(steps) > saved)
     assert len(etcd.listeners) == watches - len(scene.servers)
     assert scene.speed(STRUCK_S + 2, STRUCK_S + 3)
 

@@ -11,8 +11,7 @@ import pytest
 from splitledger.concurrency import now_s
 from splitledger.config.job import Job
 from splitledger.hospital.boundary import Exchange
-from splitledger.protocol.budget import Budget
-from splitledger.protocol.entries import Admit, Retire, encode
+from splitledger.protocol.entries import Retire, encode
 from splitledger.protocol.messages import ActivationGradient, Ask, Redirect
 from splitledger.protocol.models import TrunkPass
 from splitledger.protocol.ports import DeclinedError
@@ -125,23 +124,6 @@ def test_a_job_that_is_left_with_one_server_of_one_step_finishes(monkeypatch, lo
         alliance.servers[lost].go_down(power=True)
         alliance.log.land(encode(Retire(job.servers[lost])))
         assert finishes(alliance, within_s=600)
-
-
-def test_a_lone_site_keeps_to_half_of_the_memory_once_another_is_admitted(monkeypatch) -> None:
-    shares, grant = list[float](), Budget.grant
-
-    def noting(budget: Budget, now_s: float) -> object:
-        shares.append(budget.site_share)
-        return grant(budget, now_s)
-
-    monkeypatch.setattr(Budget, "grant", noting)
-    job = Job(studies=(STUDIES,), trunk_servers=1)
-    with slowed(monkeypatch, job, 4, "upload", all_but_the_first(0)) as alliance:
-        alliance.world.run(lambda: alliance.world.now_s > 5)
-        assert shares[-1] == 1
-        alliance.log.land(encode(Admit("hospital-1", STUDIES)))
-        alliance.world.run(lambda: alliance.world.now_s > 10)
-        assert shares[-1] == 0.5
 
 
 def test_a_quick_site_that_saves_nothing_does_not_keep_the_only_server(monkeypatch) -> None:

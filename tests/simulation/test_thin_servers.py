@@ -56,16 +56,12 @@ def test_a_server_on_a_thin_link_costs_no_more_than_one_that_stalls(monkeypatch)
     assert max(gaps_s) <= STALL_COST_S["trunk"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its share falls only slowly")
 def test_a_server_that_only_computes_slowly_costs_little_from_the_fifth_second() -> None:
     for seed in range(8):
         with training("abcd", seed=seed, studies=(320_000,) * 3) as alliance:
             calm, alliance.servers[1].slowness = speed(alliance, 5), 8
             speed(alliance, 5)
             assert speed(alliance, 5) >= KEPT * calm
-
-
-LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the coordinator is found late")
 
 
 def make_thin(monkeypatch, names: Collection[str], from_s: float, mbit_s: float = 1) -> None:
@@ -84,14 +80,13 @@ def make_thin(monkeypatch, names: Collection[str], from_s: float, mbit_s: float 
     monkeypatch.setattr(End, "_post", post)
 
 
-@pytest.mark.parametrize("thin", ["0", "23", pytest.param("01", marks=LATE)])
+@pytest.mark.parametrize("thin", ["0", "23", "01"])
 def test_thin_links_cost_little_though_heartbeats_queue_behind_payloads(monkeypatch, thin) -> None:
     with training("aabbcc", studies=(320_000,) * 3) as alliance:
         make_thin(monkeypatch, [f"trunk-{number}" for number in thin], alliance.world.now_s + 5)
         require_little_cost(alliance, [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the detour adds to its usual gap")
 def test_a_cut_between_two_zones_costs_little_at_hospitals_on_thin_links(monkeypatch) -> None:
     with training("aab", in_flight=4) as alliance:
         make_thin(monkeypatch, [each.name for each in alliance.hospitals], 0, mbit_s=0.4)

@@ -33,6 +33,7 @@ from splitledger.trunk.passes.admission import Admission
 from splitledger.trunk.passes.computing import Computing
 from splitledger.trunk.passes.serving import Passes
 from tests.protocol.scripts import DIGEST, B, prepare, save, step
+from tests.protocol.test_timetable import idle_server
 from tests.simulation.model import Overflows, TrunkHashes
 from tests.trunk.lone import OPENING, T0, T1, T2, T3, T4, Lone, alone, encoded, started
 
@@ -556,7 +557,7 @@ async def test_passes_whose_versions_were_pushed_out_do_not_queue_with_their_mem
     states, versions, fetch = [INITIAL], versions_of(server), server.replicas.fetch
     for _ in range(12):
         states.append(another_closes(server, states[-1]))
-    admission, can_fetch = Admission(Budget(12, 1.0, 1, 1, 1), 10.0), asyncio.Event()
+    admission, can_fetch = Admission(Budget(12, 1, 1), 1, 10.0, idle_server), asyncio.Event()
     other = mock.Mock()
     computing = Computing(other, admission, versions, other, other, other, None)
     parts = admission, versions, other, other, mock.MagicMock(), mock.AsyncMock(), other, other

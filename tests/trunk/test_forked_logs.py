@@ -94,7 +94,7 @@ async def test_a_heartbeat_of_another_log_ends_only_a_server_that_may_be_wrong(
     beat = Heartbeat(True, {T0: Health(0, True)}, len(own), chain_hash_of(coordinators), {})
     channel = mock.Mock(peer=T1, receive_any=mock.AsyncMock(return_value=beat))
     with pytest.raises(DeclinedError, match="forked"):
-        await Attachment(*parts, lambda: 2).answer(channel, Attach(1))
+        await Attachment(*parts).answer(channel, Attach(1))
     assert server.reader.comparisons.may_be_fatal
     await asyncio.sleep(30)
     if end:

@@ -116,7 +116,7 @@ async def test_the_wait_for_steps_follows_the_jobs_lease_or_else_the_usual_one(
 
 @alone
 async def test_a_server_is_not_settled_until_the_log_is_on_its_own_disk(server: Lone) -> None:
-    holdings = Budget(1, 1.0, 1), lambda: 0.0, lambda: True
+    holdings = Budget(1), lambda: 0.0, lambda: True
     inspection = Inspection("trunk-0", server.archive, server.reader, *holdings, Waits())
     server.reads(*OPENING)
     with mock.patch.object(State, "finished", True):

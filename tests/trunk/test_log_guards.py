@@ -199,12 +199,12 @@ def coordinator_of(server: Lone, log: list[bytes]) -> Coordinator:
 
 
 def report_of(*entries) -> Report:
-    return Report(Health(0, True), 1, [], [], list(entries), [])
+    return Report(Health(0, True), list(entries), [])
 
 
 def attachment_of(server: Lone) -> Attachment:
     attendance = Attendance(server.state)
-    return Attachment(server.archive, server.reader, server.peers, attendance, lambda: 2)
+    return Attachment(server.archive, server.reader, server.peers, attendance)
 
 
 def heartbeat_at(log: list[bytes]) -> Heartbeat:

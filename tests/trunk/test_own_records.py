@@ -91,7 +91,7 @@ async def test_a_server_stops_if_its_coordinator_draws_other_facts_from_the_same
         beat = Heartbeat(
             True, healths, state.position, state.chain_hash, {}, coordinator.facts_hash
         )
-        Attachment(archive, server.reader, server.peers, mock.Mock(), int).take(T1, beat)
+        Attachment(archive, server.reader, server.peers, mock.Mock()).take(T1, beat)
 
     alike, unlike = Lone(server.process).archive, Lone(server.process, job=STALE_JOB).archive
     await write(server.archive, encoded(*OPENING))

@@ -47,10 +47,10 @@ LONGEST_LEASE_S = 3600  # unless the job sets a longer one
 LONGEST_SPACING_S = 2.0  # for which a small site is held back between steps, unless steps are slow
 LATE_S = 1.5  # a site that has started no step for so long goes first, unless it is very small
 GUESSED_STEP_S = 0.33  # how long a step holds its credit, until a coordinator has timed one
+LONGEST_BACKLOG_S = 2.0  # of a site's uploads, behind which a further step of it gets no credit
 LONGEST_ASK_S = 30.0  # a step that has had no credit by then asks again
 MEMORY_WAIT_S = 5.0  # a pass waits this long for memory, or a lease if that is longer
-SCHEDULE_S_A_HOSPITAL = 100e-6  # between two looks at the queue, which take longer as it grows
-SCHEDULE_AT_LEAST_EVERY_S = 0.02  # while a step waits, as its spacing may run out
+PLANNED_S = 1.0  # within which what a server has seen is in the plan. Homes change no more often.
 
 # Hospitals.
 LONGEST_CONVERSATION_S = 60.0  # beyond two leases: one to wait for memory, and one to use it
@@ -75,7 +75,7 @@ PROGRESS_EVERY_S = 5.0  # of a rebuild
 HEARTBEAT_S = 0.25  # each hears from the other at least this often
 GRACE_S = 3 * HEARTBEAT_S  # a server that is unheard, or behind the log, then takes no more work
 CANDIDATES_APART_S = 0.25  # servers stand for election one after another
-FEW_STEPS = 8  # while no more run, nothing is gathered: no report, credit or entry waits for others
+FEW_STEPS = 8  # while no more run, nothing is gathered: no report or entry waits for others
 COMMIT_S_A_SERVER = 0.00025  # the more servers a write wakes, the further apart writes are
 LONGEST_COMMIT_S = 0.064
 REPORT_S_A_SERVER = 0.0005  # under load, so that the coordinator hears 2,000 a second at most

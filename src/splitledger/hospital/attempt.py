@@ -8,7 +8,7 @@ import asyncio
 import traceback
 from dataclasses import dataclass, field
 
-from splitledger.concurrency import Signal, Waits
+from splitledger.concurrency import Signal, Waits, now_s
 from splitledger.config.job import Job
 from splitledger.config.timing import timing
 from splitledger.hospital.boundary import Parcel, begin_pass
@@ -26,7 +26,6 @@ from splitledger.protocol.steps import Reason
 _SERVERS_FAULT: tuple[Reason, ...] = (
     "not-ready",
     "not-durable",
-    "no-room",
     "lease-expired",
     "model-failed",
 )
@@ -56,13 +55,14 @@ class Attempts:
 
     async def make(self, attempt: Attempt, its_turn: asyncio.Event) -> None:
         """`its_turn` is set once the attempt before has queued for a grant, or never will."""
+        made_s = now_s()
         try:
             with declined_if_non_finite():
                 begun = await self._workers.run(
                     begin_pass, self._model, attempt.weights, attempt.step.batch
                 )
             await its_turn.wait()
-            await self._through_trunk(attempt, *begun)
+            await self._through_trunk(attempt, *begun, now_s() - made_s)
             del begun
             # Its server says that the step is decided, but only the feed is believed.
             await self._changed.until(lambda: attempt.is_decided, self._job.usual_lease_s)
@@ -81,10 +81,10 @@ class Attempts:
         await self._home.propose(refuse, lambda: attempt.is_decided)
 
     async def _through_trunk(
-        self, attempt: Attempt, own: HospitalPass, activations: Parcel
+        self, attempt: Attempt, own: HospitalPass, activations: Parcel, ready_after_s: float
     ) -> None:
         attempt.next_may_ask.set()  # which takes effect only once this step is in the queue
-        async with self._grants.taken(attempt.step.id.sequence) as granted:
+        async with self._grants.taken(attempt.step.id.sequence, ready_after_s) as granted:
             attempt.granted_s, attempt.lease_s = granted.granted_s, granted.lease_s
             try:
                 async with self._servers.while_of_use(granted.server):

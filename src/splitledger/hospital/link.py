@@ -1,4 +1,4 @@
-"""Flow control for a hospital's link: when a step asks, when it uploads, and how fast.
+"""Flow control for a hospital's link: when a step uploads, and how fast.
 
 TCP alone fills a queue in each direction. The acknowledgements of one direction then wait behind
 the payloads of the other, so both run in fits and starts, and every small message of a step waits
@@ -10,7 +10,6 @@ too. This keeps the queues short instead (journal/flow-control.md):
   A payload gets its pace only as it leaves, so that the one before has been timed.
 - Uploads follow a timetable: each begins as the last byte of the one before is due to leave.
 - On a thin link downloads take turns too, or they lose packets until their servers seem silent.
-- A step asks when the bytes ahead of it will last only until its grant has come.
 - A payload has as many stripes as it takes to keep the path full with small windows.
 - No more steps are open than can finish within their leases, judging by the last that was saved.
 """
@@ -37,8 +36,6 @@ TELLING = 2
 KEPT_UP = 0.7  # of what a probe adds to the pace: if so much of it arrives, nothing held it back
 GAINED = 0.1  # on the pace: a probe that gains so much has found a higher speed, if not its own
 SLOW = 0.65  # of the rate of a good payload: one below that met a narrower place than this link
-ASKS_AHEAD = 3  # times the quickest ask, as most take longer
-HITCHES = 1.1  # times the best case is how long a step takes a site that runs flat out
 LONGEST_TURN = 1.1  # times a download. The next step's backward pass may overlap what is left.
 LEASE_SHARE = 0.75  # that steps are planned to use. The rest is for a link that falters.
 # That a stripe is to keep on its way. TCP keeps so much even if 1% of its packets are lost.
@@ -123,7 +120,7 @@ class Crossing:
     size_bytes: int
     stripes: int
     up_bytes_s: float  # at which the upload should go
-    cycle_s: float  # how often this hospital could start such a step, if nothing held it back
+    cycle_s: float  # that a payload takes in the slower direction
     up_pace: Pace = _UNPACED  # until its turn has come
     down_pace: Pace = _UNPACED
     upload_s: float = 0.0
@@ -145,34 +142,16 @@ class Link:
         self.crossing_s = 0.0  # for which the last step's two payloads were on the link
         self._up, self._down = _Direction(), _Direction()
         self.ask_s = 0.0  # the quickest ever, since all recent ones may have waited for credits
-        self.most_asks = 1  # that may await their answers
         self._widest = 0  # the most stripes that an upload has had
-        self.has_waited = False  # the last ask took so long that others must have come first
-        self._saved_s = collections.deque([-math.inf], maxlen=in_flight)  # when the last steps were
         self._is_thin = False  # an upload is too long for another step to wait out
-        self._step_s = 0.0  # what a step takes, by the last that was saved, if credits are free
         self._queue: list[Crossing] = []  # of the open steps, from their grants to their features
         self._turn_s = 0.0  # for which the last download had the downlink to itself
         self._next_upload_s = self._next_download_s = -math.inf
         self._changed = Signal()
 
-    async def until_time_to_ask(self, asks: Callable[[], int]) -> None:
-        """Waits until the uplink will be free once a grant has come, beside those of `asks`.
-
-        A grant that comes early holds a server's memory, which may be reclaimed.
-        """
-        if self._is_thin:  # so the upload under way may end long after it is due
-            await self._changed.until(lambda: not asks() and all(e.is_sent for e in self._queue))
-        ahead_s = min(ASKS_AHEAD * self.ask_s, timing().reclaim_s / 2)
-        upload_s = self._size_bytes / self._up.bytes_s
-        await self._wait_out(lambda: self._busy_s(self._queue) + asks() * upload_s - ahead_s)
-
-    def note_fewer_asks(self) -> None:
-        self._changed.notify()
-
     def plan(self, most_stripes: int = 0) -> Crossing:
         size_bytes, bytes_s = self._size_bytes, self._likely_bytes_s(self._up)
-        cycle_s = max(size_bytes / min(bytes_s, self._down.bytes_s), self._step_s / self._in_flight)
+        cycle_s = size_bytes / min(bytes_s, self._down.bytes_s)
         return Crossing(size_bytes, self._stripes(most_stripes), bytes_s, cycle_s)
 
     def _likely_bytes_s(self, way: _Direction) -> float:
@@ -205,7 +184,6 @@ class Link:
 
     def note_ask(self, took_s: float) -> None:
         self.ask_s = min(self.ask_s or took_s, took_s)
-        self.has_waited = took_s > ASKS_AHEAD * self.ask_s
 
     def enqueue(self, crossing: Crossing) -> None:
         """Gives a step the next place in the uplink's timetable."""
@@ -282,13 +260,6 @@ class Link:
 
     def note_saved(self, took_s: float, longest_stage_s: float, lease_s: float) -> None:
         """Each further step can hold one up for as long as it takes in its busiest stage."""
-        self._step_s = HITCHES * (took_s + self.ask_s)
-        # Asks go one at a time, unless steps follow each other more closely than a round trip.
-        apart_s = (now_s() - self._saved_s[0]) / len(self._saved_s)
-        self._saved_s.append(now_s())
-        self.most_asks = min(
-            self._in_flight, 1 + int(HITCHES * self.ask_s / max(apart_s, _LEAST_S))
-        )
         spare_s = max(0.0, LEASE_SHARE * lease_s - took_s)
         self.most_steps = min(self._in_flight, 1 + int(spare_s / max(longest_stage_s, _LEAST_S)))
 

@@ -174,15 +174,7 @@ class Hospital:
         in_flight = ports.in_flight or job.in_flight_of(name)
         self._link = link = Link(in_flight, job.batch_size * model.cut.activation_bytes)
         self._gauge = gauge = LeaseGauge(job.lease_s)
-        self._grants = grants = Grants(
-            boundary,
-            link,
-            servers,
-            state,
-            lambda: gauge.lease_s,
-            waits,
-            job.staleness_steps >= job.in_flight,
-        )
+        self._grants = grants = Grants(boundary, link, servers, state, lambda: gauge.lease_s, waits)
         computing = Computing(job, workers, store, link)
         self._attempts = Attempts(
             job, model, workers, store, computing, servers, grants, home, changed, waits
@@ -502,6 +494,7 @@ class Hospital:
         state.addresses, self._trunk_version = news.addresses, news.version
         self._ports.network.learn(news.addresses)
         self._servers.heard(news.ready, news.together)
+        self._servers.homes = news.homes
         self._servers.take_steps_from(news.unable)
         self._rebuilder.facts = news.length
         self._mirror.is_confirmed |= not self._store.is_rewound

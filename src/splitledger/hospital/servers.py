@@ -1,8 +1,8 @@
 """Chooses the trunk server to which a hospital sends its next request.
 
 Any server can do anything. The hospital follows the log through one, its *home*, for as long as
-that answers and takes steps. A step asks at the server that has just finished another, because on a
-long link only a connection in constant use runs at full speed. If that is full, it is redirected.
+that answers and takes steps. Its steps go to the `homes` that the coordinator has planned for them
+(`protocol/homes.py`), in turn. While it cannot use those, they all go to one other server.
 If step after step at a server is slower on the wire than the link allows, the hospital leaves it.
 
 The servers of a zone often fail together, so after a failure it turns to another zone. A server
@@ -14,6 +14,7 @@ import asyncio
 import bisect
 import collections
 import contextlib
+import itertools
 import logging
 import math
 import random
@@ -21,7 +22,8 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from typing import NoReturn
 
 from splitledger.concurrency import Signal, every, now_s
-from splitledger.config.timing import ANSWER_S, AVOID_S, HEARTBEAT_S, SLOW_PATH_S, timing
+from splitledger.config.timing import ANSWER_S, AVOID_S, SLOW_PATH_S, timing
+from splitledger.protocol.messages import Redirect
 from splitledger.protocol.ports import DeclinedError, LinkError, Network
 
 log = logging.getLogger(__name__)
@@ -38,7 +40,6 @@ class Servers:
         self._together: list[list[str]] = []
         self._heard_s = -math.inf
         self._failed_s: dict[str, float] = {}
-        self._was_full: dict[str, bool] = {}  # at its last failure
         self._unreached: set[str] = set()  # since they last answered
         self._is_trying, self._changed = False, Signal()  # those, in `keep_trying`
         self._were_slow = collections.defaultdict[str, collections.deque[tuple[bool, bool]]](
@@ -48,10 +49,9 @@ class Servers:
         self._voted_s = -math.inf  # when a step last did, at any server
         # Of each server that has failed every step of late: since when it gets none, and how long.
         self._shunned: dict[str, tuple[float, float]] = {}
-        self._vacated: list[str] = []  # one for each step that has ended and has no successor yet
-        self._last: str | None = None  # where a step last voted
-        self._has_lanes = False  # that step had
-        self._refuge = ""  # where a step last went that could not go where it wanted
+        self.homes: list[str] = []
+        self._turns = itertools.count()
+        self._refuge = ""  # where a step last went that could not go home
         self._steps: dict[asyncio.Timeout, tuple[str, float]] = {}  # where each began, and when
         self.home = chance.choice(network.servers)
 
@@ -98,20 +98,17 @@ class Servers:
         if server in self._trusted():
             log.warning("avoids %s for a while: %s", server, why)
         self._failed_s[server] = now_s()
-        self._was_full[server] = isinstance(why, DeclinedError) and why.reason == "no-room"
         if self._is_trying and not isinstance(why, DeclinedError):
             self._unreached.add(server)
             self._changed.notify()
-        if server == self._last:  # or it would always be preferred to the others in its zone
-            self._last = None
         if server == self.home or (self.home in self._beside_failures() and self._apart()):
             self.home = self._any()
 
     def lost_a_step(self, server: str, why: LinkError) -> None:
         """The server is shunned for twice as long as before, if another has served a step since."""
         self.failed(server, why)
-        if isinstance(why, DeclinedError) and why.reason in ("no-room", "lease-expired"):
-            return  # which a slow hospital meets at the very servers that are kept for it
+        if isinstance(why, DeclinedError) and why.reason == "lease-expired":
+            return  # which a slow hospital meets at any server
         since_s, for_s = self._shunned.get(server, (-math.inf, AVOID_S / 2))
         if now_s() >= since_s + for_s and self._voted_s > since_s:
             self._shunned[server] = now_s(), min(2 * for_s, SLOW_PATH_S)
@@ -151,30 +148,32 @@ class Servers:
             log.info("avoids %s for a while, because the network path to it is slow", slowest)
             self._left_s[slowest] = now_s()
             self._were_slow.clear()
-        self._vacated.append(server)
         self._shunned.pop(server, None)
         self._voted_s = now_s()
-        self._last, self._has_lanes = server, is_striped
 
     def _share_of_slow_payloads(self, server: str) -> float:
         """A slow path holds up the payloads to other servers too, but not every one of them."""
         recent = list(self._were_slow[server])[-SLOW_STEPS:]
         return sum(map(sum, recent)) / max(len(recent), SLOW_STEPS // 2)
 
-    def choose(self, named: str | None = None) -> str:
-        wanted = named or (self._vacated.pop() if self._vacated else self._last)
-        acceptable = self._trusted() if named else self._quick(self._apart() or self._trusted())
-        if wanted is not None and (wanted in acceptable or (named and self._has_room_again(named))):
-            return wanted
+    def choose(self) -> str:
+        """Returns the server at which the next step is to ask."""
+        acceptable = self._quick(self._apart() or self._trusted())
+        # Until some server has served it again, it would only look for one less widely.
+        homes = [
+            s for s in self.homes if s in acceptable and self._last_failed_s(s) <= self._voted_s
+        ]
+        if homes:
+            return homes[next(self._turns) % len(homes)]
         # Steps that spread over several servers would leave all their lanes too idle to get warm.
-        if not self._has_lanes or self._refuge not in self._quick(self._apart() or self._trusted()):
+        if self._refuge not in acceptable:
             self._refuge = self._any()
         return self._refuge
 
-    def _has_room_again(self, named: str) -> bool:
-        """The scheduler has heard of that server's memory since, and it may be the only one."""
-        is_fresh = now_s() - self._last_failed_s(named) > HEARTBEAT_S
-        return is_fresh and self._was_full.get(named, False) and named in self._ready
+    def sent_away(self, server: str, redirect: Redirect) -> None:
+        self.homes = redirect.homes
+        if server == self._refuge and not redirect.takes_steps:
+            self._refuge = ""
 
     def in_turn(self, turn: int) -> str:
         """Returns the trusted server that comes so many after the home, in a ring."""

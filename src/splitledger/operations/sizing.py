@@ -24,7 +24,7 @@ from splitledger.config.job import USUAL_IN_FLIGHT, USUAL_MEMORY_MIB, Job
 from splitledger.config.network import STAND_IN
 from splitledger.process import NODE_BYTES
 from splitledger.protocol.models import TrunkSizes
-from splitledger.protocol.scheduler import FEWEST_RUNNING
+from splitledger.protocol.timetable import FEWEST_RUNNING
 from splitledger.trunk.capacity import FEWEST_PASSES, budget_mib_for, passes_within
 
 _BYTES_A_THREAD = 128 << 20  # of a pass's activations. With less, threads mostly wait for others.

@@ -1,7 +1,7 @@
 """The rules that all nodes follow. This package has no I/O, no clock and no torch.
 
-**When a step may start** is in `scheduler.py`, and the memory that it gets in `budget.py`.
-Both keep apart the sites that `lags.py` finds slow.
+**When a step may start** is in `timetable.py`, and the memory that it gets in `budget.py`.
+**Where it starts** is in `homes.py`, by the coordinator's plan (`planner.py`).
 
 **Why a step is safe:**
 

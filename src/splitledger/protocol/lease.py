@@ -2,7 +2,7 @@
 
 A lease is fixed at the grant. It is the job's `lease_s`, or else what the hospital has asked for,
 which follows from how long its last steps took. A hospital gains nothing by asking for too much: a
-long lease keeps neither a credit (`scheduler.py`) nor memory (`budget.py`) from another site.
+long lease keeps neither a credit nor memory (`timetable.py`) from another site.
 
 A lease runs on that one server's monotonic clock, or on its time of day if that has gone further.
 No clock can call back a `Save` that has left, so the server waits to read it in the log, and only

@@ -5,7 +5,7 @@ dials speaks first, and either end may answer anything with `Failure`. A `+` mar
 is followed by a payload of raw bytes. A step is this conversation:
 
     hospital                        trunk server
-    Ask                 ------->    waits for a credit and for memory; starts the lease
+    Ask                 ------->    waits for its turn in the timetable; starts the lease
                         <-------    Grant
     Activations +       ------->    names the step
                         <-------    Features +
@@ -19,14 +19,13 @@ The two large payloads may instead travel in stripes, on other connections: see 
 `Done` is not the outcome. A hospital learns outcomes in one way only, as `News` in log order.
 """
 
-import math
 from typing import Annotated, Literal
 
 import msgspec
 
 from splitledger.config.job import BatchSize
 from splitledger.config.node import Address
-from splitledger.config.timing import LONGEST_LEASE_S, USUAL_LEASE_S
+from splitledger.config.timing import GUESSED_STEP_S, LONGEST_LEASE_S, USUAL_LEASE_S
 from splitledger.protocol.entries import (
     Begin,
     Evaluation,
@@ -90,14 +89,14 @@ class Ticket(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields
 
 
 class Ask(Tagged, frozen=True):
-    """Asks for a credit and memory for one step, which need not have been submitted yet."""
+    """Asks for a credit for one step, which need not have been submitted yet."""
 
     ticket: Ticket
     position: Number  # the server must have read the log this far, as the hospital has
-    may_move: bool = True  # not if it has been redirected already
+    decided: Number = 0  # the grant waits until so many steps of this incarnation are decided
     # What the server is to grant, unless its job sets `lease_s`.
     lease_s: Annotated[int, msgspec.Meta(ge=1, le=LONGEST_LEASE_S)] = USUAL_LEASE_S
-    cycle_us: Number = 0  # how often the hospital could start a step, if it knows
+    crossing_us: Number = 0  # that a payload takes on the hospital's link, if it knows
     stripes: StripeCount = 0
 
 
@@ -125,7 +124,8 @@ class Grant(Tagged, frozen=True):
 class Redirect(Tagged, frozen=True):
     """Is sent in place of `Grant`. The step has not begun, and the hospital must ask again."""
 
-    server: str | None  # where, unless it has only waited long
+    homes: list[str]  # the hospital's, as in `News`
+    takes_steps: bool = True  # the server does, of a hospital that cannot use those
 
 
 class Submission(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -243,6 +243,7 @@ class News(Tagged, frozen=True):
     length: Number = 0  # of the whole feed, for a rebuild to tell how far it has come
     goes_on: bool = False  # another `News` follows in this conversation, with the next facts
     unable: list[str] = []  # the servers that will not finish the steps that they have in good time
+    homes: list[str] = []  # the servers at which this hospital is to run its steps: see `homes.py`
 
 
 class AskSnapshots(Tagged, frozen=True):
@@ -280,15 +281,6 @@ class Health(msgspec.Struct, frozen=True, array_like=True):
     has_room: bool = True  # on its disk: see `trunk/membership/reserve.py`
 
 
-class Request(msgspec.Struct, frozen=True, array_like=True):
-    """Asks the coordinator for a credit, on behalf of a hospital's `Ask`."""
-
-    ticket: int  # the server's own number for it
-    hospital: str
-    may_move: bool
-    cycle_us: int = 0
-
-
 class Absence(msgspec.Struct, frozen=True, array_like=True, order=True):
     """Of a hospital: see `trunk/coordination/attendance.py`."""
 
@@ -300,27 +292,38 @@ Absences = dict[str, Absence]
 
 
 class Lag(msgspec.Struct, frozen=True, array_like=True):
-    """How long a pass has waited for its hospital: see `lags.py`."""
+    """How long a pass has waited for its hospital: see `timetable.py`."""
 
     hospital: str
     for_s: float
     is_over: bool = False
-    is_whole: bool = False  # it is over, and has gone forward and backward
+    is_whole: bool = False  # it is a step that has voted. Only that has the further times.
+    held_s: float = 0.0  # from its grant to its vote
+    took_s: float = 0.0  # and to its outcome
+    crossing_s: float = 0.0  # as in its `Ask`
 
 
-class Memory(msgspec.Struct, frozen=True, array_like=True):
-    """What a server's memory has room for, and who has used it: see `budget.py`."""
+class Work(msgspec.Struct, frozen=True, array_like=True):
+    """What a server can do, and has lately done: see `planner.py`."""
 
-    slow_passes: Number = 0  # how many passes of slow sites it may hold
-    is_occupied: bool = False  # those that it holds leave no room for a quick site's
-    lags: list[Lag] = []  # of its passes, and of those that have ended since its last report
+    credits: Number = 0  # how many steps it can run at once
+    running: Number = 0
+    has_one_room: bool = False
+    lags: list[Lag] = []  # of its passes, and of those that have ended since it last said
 
 
-class Slowness(msgspec.Struct, frozen=True, array_like=True):
-    """Which sites are slow, and beside what: see `lags.py`."""
+class Plan(msgspec.Struct, frozen=True, array_like=True):
+    """Where the hospitals are to run their steps, and how often: see `planner.py`."""
 
-    quickest_s: float = math.inf  # the lag of the quickest site, if two sites or more are at work
-    slow: list[str] = []
+    homes: dict[str, list[str]] = {}
+    shares: dict[str, float] = {}  # of the job's staleness, for each server that takes steps
+    step_s: float = GUESSED_STEP_S  # for which a step usually has its credit
+    lag_s: float = 0.0  # and waits for its hospital
+    cycle_s: float = GUESSED_STEP_S / 4  # how often the largest site could start a step
+    largest_steps: Number = 0  # that this site has in all
+    median: str = ""  # the site whose progress stands for the job's
+    lags_s: dict[str, float] = {}  # of each site's last pass
+    is_starting: bool = False  # some sites have yet to, and the job keeps its best epoch
 
 
 Delay = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
@@ -343,7 +346,7 @@ class Stragglers(msgspec.Struct, frozen=True, array_like=True):
     step_s: float = 0.0  # how long a step usually takes, if that is known
     handovers: Number = 0  # by slow coordinators, since one was last quick
     doubts_s: dict[str, float] = {}  # for how long each of the others has seemed slow, if it has
-    only_named: dict[str, Cause] = {}  # as the scheduler gives these less work by itself
+    only_named: dict[str, Cause] = {}  # as the plan gives these less work by itself
 
 
 class Departures(msgspec.Struct, frozen=True, array_like=True):
@@ -361,25 +364,17 @@ class Departures(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Report(Tagged, frozen=True):
-    """Tells the coordinator a server's health, its steps, and the entries that it proposes."""
+    """Tells the coordinator a server's health, and the entries that it proposes."""
 
     health: Health
-    credits: Number  # how many steps it can run at once
-    waiting: list[Request]
-    running: list[Request]
     entries: list[Save | Seal]  # for the next group commit. The only answer is in the log.
     hospitals: list[str]  # that have lately been here
     absences: Absences | None = None  # as it last heard, if it has since it started
-    memory: Memory = Memory()
-    turned_away: list[int] = []  # the tickets of steps that had a credit, but found or kept no room
+    work: Work | None = None  # along with `delays`
     delays: Delays | None = None  # at most twice for each heartbeat
     present: list[str] = []  # hospitals whose programs run, and
     stopped: list[str] = []  # those whose programs have just ended: see protocol/sightings.py
     departures: Departures | None = None  # along with `delays`. Its times count from the report.
-
-
-class Credits(Tagged, frozen=True):
-    servers: dict[int, str]  # by ticket: where each of these steps is to start
 
 
 class Heartbeat(Tagged, frozen=True):
@@ -392,7 +387,7 @@ class Heartbeat(Tagged, frozen=True):
     addresses: dict[str, str]  # of the servers that were added to the run
     facts_hash: bytes = b""  # of all that it has concluded by `position`, if anything
     absences: Absences | None = None
-    slowness: Slowness = Slowness()
+    plan: Plan = Plan()
     pruned: Number = 0  # by `position`, for a server whose disk is too full to read so far
     stragglers: Stragglers = Stragglers()
 
@@ -774,7 +769,6 @@ Message = (
     | Snapshots
     | Attach
     | Report
-    | Credits
     | Heartbeat
     | PreVote
     | PreVoted

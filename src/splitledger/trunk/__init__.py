@@ -4,7 +4,7 @@
     log/           reads the log and keeps it, and tells others what it says
     replicas/      keeps gradients, sums and checkpoints on three machines
     aggregation/   makes the next version of the trunk from saved steps, and spreads it
-    coordination/  the one server that schedules steps and commits them, and the others' link to it
+    coordination/  the one server that plans homes and commits steps, and the others' link to it
     membership/    which servers there are, and how this one comes and goes
 
 `keeper.py` is the part of a server that needs no network to compute with: the log and the replicas.

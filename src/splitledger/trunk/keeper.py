@@ -135,7 +135,7 @@ class Keeper:
             self._look_again,
             self._repair.readings.is_fresh,
         )
-        self._budget = Budget(limit_bytes=0, site_share=1.0, in_flight=job.in_flight)
+        self._budget = Budget(limit_bytes=0)
 
     async def run_while_starting(self) -> None:
         """Stores an open job's log until its network is built, so the ledger can be trimmed."""

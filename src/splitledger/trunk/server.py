@@ -41,8 +41,8 @@ from splitledger.protocol.ports import (
     DeclinedError,
 )
 from splitledger.protocol.rights import may_propose
-from splitledger.protocol.scheduler import Means, offer
 from splitledger.protocol.screening import could_count
+from splitledger.protocol.timetable import Means, Situation, offer
 from splitledger.trunk.aggregation.pruning import Pruning
 from splitledger.trunk.aggregation.rounds import Rounds
 from splitledger.trunk.aggregation.running import RunningSubtotal
@@ -100,7 +100,7 @@ class TrunkServer(Keeper):
         self._coordinator: Coordinator | None = None  # the last that this server has been
         self._attendance = Attendance(state, ports.sightings)
         self._attachment = attachment = Attachment(
-            *(archive, reader, peers, self._attendance, self._credits_to_offer, self._memory),
+            *(archive, reader, peers, self._attendance, self._work),
             *(self._has_room, self._delays, ports.ledger.heed),
         )
         self._election = Election(state, reader, peers, attachment, network)
@@ -136,15 +136,13 @@ class TrunkServer(Keeper):
         # Steps.
         pass_bytes = model.held_bytes(job.batch_size)
         self._needs = needs = pass_bytes, weights_bytes, ports.rounds_bytes
-        self._budget = Budget(0, 1.0, job.in_flight, pass_bytes, room_bytes(model, job.batch_size))
+        self._budget = Budget(0, pass_bytes, room_bytes(model, job.batch_size))
         self._budget.most_shares = most_shares(job.trunk_memory_mib << 20, *needs)
         self._all_credits = credits
         self.share_with(open_jobs=1)
         limit_bytes = self._budget.limit_bytes
         self._admission = admission = Admission(
-            *(self._budget, job.usual_lease_s, lambda: peers.slowness, peers.is_for_the_slow),
-            lambda: 0.5 if len(state.accounts) > 1 else 1.0,  # as a hospital may be admitted
-            lambda: len(peers.ready) == 1,
+            self._budget, job.in_flight, job.usual_lease_s, self._situation, self._is_misplaced
         )
         self._shares = shares = Shares(job.in_flight)
         proposals = Proposals(archive, reader, attachment.hand_in, self._tasks)
@@ -172,6 +170,7 @@ class TrunkServer(Keeper):
             self._watch,
             self._computing,
             job.lease_s,
+            self._redirect,
         )
         self._feeds = Feeds(
             archive, reader, peers, lambda: attachment.is_in_touch, shares.entries.take
@@ -210,7 +209,7 @@ class TrunkServer(Keeper):
                 self._reader.run(),
                 self._reader.comparisons.run(),
                 self.archive.keep_writing(),
-                self._versions.run(renewed=self._attachment.report_credits),
+                self._versions.run(renewed=self._admission.look),
                 self._admission.run(),
                 self._watch.run(),
                 self._rounds.watch(),
@@ -269,10 +268,11 @@ class TrunkServer(Keeper):
             attendance,
             self._network,
             lambda: rounds.keeps_up,
-            self._peers.slowness,
+            self._peers.plan,
             self._peers.stragglers,
             _has_long_passes=self._job.has_long_passes,
             _busy_share=self._ports.busy_share,
+            _in_flight_of=self._in_flight_of,
         )
         await race(
             self.archive.until(lambda: self._state.elections != election),
@@ -429,6 +429,30 @@ class TrunkServer(Keeper):
         )
         return offer(own, self._job.lease_s or LONGEST_LEASE_S, state.staleness_steps)
 
+    def _situation(self) -> Situation:
+        plan, name, unlogged_s = self._peers.plan, self._name, self._attachment.unlogged_s()
+        # While the ledger is backed up, further steps would only outlive their leases in its queue.
+        longest_s = min(ANSWER_S, self._job.usual_lease_s / 4)
+        is_held = max(unlogged_s, default=0) > longest_s or self._peers.is_slow(name)
+        share = plan.shares.get(name, 1 / max(1, len(self._peers.ready)))
+        credits = 0 if is_held else self._credits_to_offer()
+        return Situation(self._state, plan, credits, share, len(unlogged_s), self._upload_s())
+
+    def _upload_s(self) -> float:
+        """Returns for how long one step's activations fill this server's inbound link."""
+        return 0.0
+
+    def _in_flight_of(self, hospital: str) -> int:
+        job = self._job
+        return job.in_flight_of(hospital) if hospital in job.founding else job.in_flight
+
+    def _redirect(self, hospital: str) -> messages.Redirect:
+        plan = self._peers.plan
+        return messages.Redirect(plan.homes.get(hospital, []), self._name in plan.shares)
+
+    def _is_misplaced(self, hospital: str) -> bool:
+        return self._name not in self._peers.plan.homes.get(hospital, [self._name])
+
     def _delays(self) -> messages.Delays:
         writing_s = max(self.archive.last_write_s, self.archive.disk_stall_s)
         transfers_s, backward_s = (
@@ -440,11 +464,12 @@ class TrunkServer(Keeper):
     def _has_room(self) -> bool:
         return self._reserve.has_room()
 
-    def _memory(self) -> messages.Memory:
-        return self._admission.report()
+    def _work(self) -> messages.Work:
+        return self._admission.report(self._credits_to_offer() if self._reader.ready else 0)
 
     def _load(self) -> float:
-        return len(self._attachment.askers) / min(self._credits, self._most_passes + 1)
+        steps = self._admission.running + self._admission.asking
+        return steps / min(self._credits, self._most_passes + 1)
 
     async def _compute_state(self, version: int) -> Buffer:
         return await self._states.part(version)

@@ -1,16 +1,13 @@
 """A server's end of its link to the coordinator.
 
 The coordinator dials, and the conversation lasts as long as both do. The server *reports* whenever
-anything changes, and each report says all that is so now. So a new coordinator needs no handover,
-and a step that waits for a credit does not notice the change.
+it has an entry to propose, and at least once a heartbeat. So a new coordinator needs no handover.
 """
 
 import asyncio
-import contextlib
-import itertools
 import logging
 import math
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
 from splitledger.concurrency import Ration, Signal, now_s, race
@@ -24,19 +21,9 @@ from splitledger.config.timing import (
 )
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import Save, Seal
-from splitledger.protocol.messages import (
-    Ask,
-    Attach,
-    Credits,
-    Delays,
-    Health,
-    Heartbeat,
-    Memory,
-    Message,
-    Report,
-    Request,
-)
+from splitledger.protocol.messages import Attach, Delays, Health, Heartbeat, Message, Report, Work
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError
+from splitledger.protocol.steps import StepId
 from splitledger.trunk.coordination.attendance import Attendance
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.comparing import OtherLogError
@@ -45,7 +32,7 @@ from splitledger.trunk.membership.peers import Peers
 
 log = logging.getLogger(__name__)
 
-_REPORTS_OF_A_STEP = 3  # for its credit, its `Save` and its `Seal`
+_REPORTS_OF_A_STEP = 2  # for its `Save` and its `Seal`
 
 
 @dataclass
@@ -54,8 +41,7 @@ class Attachment:
     _reader: LogReader
     _peers: Peers
     _attendance: Attendance
-    _credits: Callable[[], int]  # how many this server offers just now
-    _memory: Callable[[], Memory] = Memory
+    _work: Callable[[], Work] = Work
     _has_room: Callable[[], bool] = lambda: True  # on its disk
     _delays: Callable[[], Delays] = Delays
     _advise_the_ledger: Callable[[int, Collection[str]], None] = lambda *_: None
@@ -65,13 +51,9 @@ class Attachment:
         self._link: object | None = None  # stands for the present conversation
         self._in_touch_until_s = self._led_s = -math.inf
         self.beat_s = self.fit_s = -math.inf  # when the last heartbeat came, and the last fit one
-        self._tickets = itertools.count()
-        self._requests: dict[int, Request] = {}
-        self._answers: dict[int, asyncio.Future[str]] = {}  # by ticket: where the step may start
         self._entries: dict[Save | Seal, None] = {}
-        self._turned_away: list[int] = []  # tickets, since the last report
+        self._saves_s: dict[StepId, float] = {}  # when each was first handed in
         self._to_read: tuple[Heartbeat, float] | None = None  # one that was ahead of us, and when
-        self._offered = 0
         self._delays_due_s = -math.inf
         self._has_compared = False  # its log with a coordinator's, since it was last out of touch
         self._has_news = False
@@ -97,40 +79,25 @@ class Attachment:
         is_heard = self._has_compared and now_s() < self._in_touch_until_s
         return self._reader.ready and not lags and is_heard
 
-    @property
-    def askers(self) -> list[str]:
-        """Names the hospital of each ask that has a credit here, or is waiting for one."""
-        return [request.hospital for request in self._requests.values()]
-
-    @contextlib.contextmanager
-    def credit(self, hospital: str, ask: Ask) -> Iterator[asyncio.Future[str]]:
-        """Asks for one. Yields the server that the scheduler will name, and then gives it back."""
-        ticket = next(self._tickets)
-        self._requests[ticket] = Request(ticket, hospital, ask.may_move, ask.cycle_us)
-        self._answers[ticket] = answer = asyncio.get_running_loop().create_future()
-        self.report_soon()
-        try:
-            yield answer
-        except DeclinedError as declined:
-            self._turned_away += [ticket] * (declined.reason in ("no-room", "hospital-silent"))
-            raise
-        finally:
-            del self._requests[ticket], self._answers[ticket]
-            self.report_soon()
+    def unlogged_s(self) -> list[float]:
+        """Returns for how long each of this server's `Save`s has waited for the ledger."""
+        state = self._archive.state
+        for step in list(self._saves_s):
+            if state.is_over(step) or step.sequence in state.accounts[step.hospital].prepared:
+                del self._saves_s[step]
+        return [now_s() - since_s for since_s in self._saves_s.values()]
 
     def hand_in(self, entry: Save | Seal) -> None:
         """For the next group commit. It may be lost on the way, or land at any later time."""
         self._entries[entry] = None
+        if isinstance(entry, Save):
+            self._saves_s.setdefault(entry.step.id, now_s())
         self.report_soon()
 
     def expect_a_call(self) -> None:
         """Limits the wait for a new coordinator, as this server may be cut off from that one."""
         if self._election < self._archive.state.elections:
             self._in_touch_until_s = min(self._in_touch_until_s, now_s() + timing().failover_s)
-
-    def report_credits(self) -> None:
-        if self._credits() != self._offered:
-            self.report_soon()
 
     def report_soon(self) -> None:
         self._has_news = True
@@ -143,7 +110,7 @@ class Attachment:
                 return await channel.receive_any()
 
         async def listen() -> None:
-            while isinstance(message := await hear(), Heartbeat | Credits):
+            while isinstance(message := await hear(), Heartbeat):
                 if attach.election == self._election:  # or a deposed one would unseat its successor
                     self.take(channel.peer, message)
 
@@ -181,12 +148,7 @@ class Attachment:
                 if coordinator == self._peers.name:  # and its successor has not dialled it yet
                     self._lose_touch_soon()
 
-    def take(self, coordinator: str, message: Heartbeat | Credits) -> None:
-        if isinstance(message, Credits):
-            for ticket, server in message.servers.items():
-                if (answer := self._answers.get(ticket)) and not answer.done():
-                    answer.set_result(server)
-            return
+    def take(self, coordinator: str, message: Heartbeat) -> None:
         self.beat_s = now_s()
         if now_s() >= self._in_touch_until_s:
             self._has_compared, self._to_read = False, None
@@ -230,28 +192,17 @@ class Attachment:
     def _report(self) -> Report:
         archive, ready = self._archive, self._reader.ready
         entries, self._entries, self._has_news = list(self._entries), {}, False
-        waiting, running, self._offered = [], [], self._credits() if ready else 0
-        for ticket, request in self._requests.items():
-            if not (answer := self._answers[ticket]).done():
-                waiting.append(request)
-            elif answer.result() == self._peers.name:
-                running.append(request)
-        turned_away, self._turned_away = self._turned_away, []
         if are_delays_due := now_s() >= self._delays_due_s:
             self._delays_due_s = now_s() + HEARTBEAT_S / 2
         departures = self._attendance.roll.departures if are_delays_due else None
         return Report(
             Health(archive.durable, ready, self._has_room()),
-            credits=self._offered,
-            waiting=waiting,
-            running=running,
             entries=entries,
             hospitals=self._attendance.lately_here(HERE_S),
             absences=self._attendance.absences,
             present=[*self._attendance.roll.present],
             stopped=[*self._attendance.roll.stopped],
             departures=departures.shifted(-now_s()) if departures else None,
-            memory=self._memory(),
-            turned_away=turned_away,
+            work=self._work() if are_delays_due else None,
             delays=self._delays() if are_delays_due else None,
         )

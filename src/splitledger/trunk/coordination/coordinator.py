@@ -1,10 +1,10 @@
 """The coordinator's end of its links to the servers, until another server is elected.
 
-It dials every server, hears their reports, and makes three things of them:
+It dials every server, hears their reports, and makes two things of them:
 
-- **credits,** by `protocol/scheduler.py`;
 - **group commits,** by `commits.py`;
-- **heartbeats,** which say who is live, how much of the log each has, and who is slow.
+- **heartbeats,** which say who is live, how much of the log each has, and who is slow. They carry
+  the plan by which the servers hand out credits (`protocol/planner.py`).
 
 It keeps nothing that the servers' next reports would not tell a successor.
 """
@@ -16,31 +16,13 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
-from msgspec.structs import replace
-
-from splitledger.concurrency import Ration, Signal, now_s, race
+from splitledger.concurrency import Signal, now_s, race
 from splitledger.config.job import MEMBERS
-from splitledger.config.timing import (
-    FEW_STEPS,
-    GRACE_S,
-    HEARTBEAT_S,
-    SCHEDULE_AT_LEAST_EVERY_S,
-    SCHEDULE_S_A_HOSPITAL,
-    timing,
-)
+from splitledger.config.timing import GRACE_S, HEARTBEAT_S, timing
 from splitledger.protocol.entries import Preside, Seal
-from splitledger.protocol.lags import Lags
-from splitledger.protocol.messages import (
-    Attach,
-    Credits,
-    Delays,
-    Heartbeat,
-    Report,
-    Slowness,
-    Stragglers,
-)
+from splitledger.protocol.messages import Attach, Delays, Heartbeat, Plan, Report, Stragglers
+from splitledger.protocol.planner import Planner
 from splitledger.protocol.ports import LinkError, Network
-from splitledger.protocol.scheduler import Scheduler
 from splitledger.protocol.stragglers import SYMPTOMS, Judge
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.coordination.attendance import Attendance
@@ -50,8 +32,6 @@ from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
 
 log = logging.getLogger(__name__)
-
-_LOOKS_A_STEP = 4 * FEW_STEPS  # at the queue for credits, in the time that a step takes
 
 
 @dataclass
@@ -63,30 +43,26 @@ class Coordinator:
     _attendance: Attendance
     _network: Network
     _closes_rounds: Callable[[], bool]
-    _slowness: Slowness = field(default_factory=Slowness)  # by its predecessor's last heartbeat
+    _plan: Plan = field(default_factory=Plan)  # by its predecessor's last heartbeat
     _stragglers: Stragglers = field(default_factory=Stragglers)  # likewise, until it has judged
     _has_long_passes: bool = False
     _busy_share: Callable[[], float] = lambda: 0.0  # as in `ServerPorts`
+    _in_flight_of: Callable[[str], int] = lambda hospital: 1
 
     def __post_init__(self) -> None:
         self._state = state = self._archive.state
         self._election = state.elections
-        self._lags = Lags(self._slowness, state.accounts)
         self._judge = Judge(self._name, self._stragglers)
-        self._scheduler = Scheduler(
-            state.in_flight, state.staleness_steps, self._lags, self._has_long_passes
-        )
-        self._posts: dict[str, Callable[[Heartbeat | Credits], None]] = {}
+        self._planner = Planner(self._plan, self._has_long_passes, self._in_flight_of)
+        self._posts: dict[str, Callable[[Heartbeat], None]] = {}
         self._heard: dict[str, Report] = {}  # the last from each live server
         self._silences: collections.Counter[str] = collections.Counter()  # in looks
         self._commits = Commits(self._archive, self._reader, self._busy_share)
-        self._has_news = False  # for the scheduler
         self._reported = Signal()
 
     async def run(self) -> None:
         await race(
             self._keep_links(),
-            self._schedule(),
             self._commits.run(),
             self._notice_silence(),
             self._beat(),
@@ -149,51 +125,27 @@ class Coordinator:
         if report.delays:
             self.note_delays(server, report.delays)
             self._judge.note_visitors(server, report.hospitals, now_s())
-        self._judge.note_lags(server, report.memory.lags, now_s())
-        if server in self._stragglers.causes:
-            report = replace(report, credits=0)
-        self._scheduler.note(server, report, now_s())
-        self._lags.note(report, now_s())
+        if report.work:
+            self._judge.note_lags(server, report.work.lags, now_s())
+            self._planner.note(server, report.work, now_s())
         self._attendance.hear(server, report)
         if report.entries:
             self._commits.add(
                 each for each in report.entries if isinstance(each, Seal) or each.server == server
             )
-        self._has_news = True
         self._reported.notify()
 
     def _lose(self, server: str, why: str) -> None:
         if self._heard.pop(server, None):
             log.warning("%s has failed: %s", server, why)
-        self._scheduler.forget(server)
+        self._planner.forget(server)
 
-    def _post(self, server: str, message: Heartbeat | Credits) -> None:
+    def _post(self, server: str, message: Heartbeat) -> None:
         try:
             if post := self._posts.get(server):
                 post(message)
         except LinkError as error:  # which has ended that link, so that it is made anew
             self._lose(server, str(error))
-
-    # Credits.
-
-    async def _schedule(self) -> None:
-        """Looks at the queue at once while few steps run, and for many reports together if not."""
-        scheduler, ration = self._scheduler, Ration(_LOOKS_A_STEP)
-        while await self._reported.until(lambda: scheduler.is_awaited):
-            every_s = min(SCHEDULE_AT_LEAST_EVERY_S, scheduler.step_s / _LOOKS_A_STEP)
-            await ration.take(max(every_s, SCHEDULE_S_A_HOSPITAL * len(self._state.accounts)))
-            self._has_news = False
-            if not self._commits.is_backed_up:
-                self._hand_out_credits()
-            if scheduler.is_awaited:
-                await self._reported.until(lambda: self._has_news, SCHEDULE_AT_LEAST_EVERY_S)
-
-    def _hand_out_credits(self) -> None:
-        answers: dict[str, dict[int, str]] = collections.defaultdict(dict)
-        for (asked_at, request), server in self._scheduler.decide(self._state, now_s()).items():
-            answers[asked_at][request.ticket] = server
-        for asked_at, servers in answers.items():
-            self._post(asked_at, Credits(servers))
 
     # Heartbeats.
 
@@ -211,6 +163,7 @@ class Coordinator:
         await self._reported.until(lambda: self._heard.keys() >= set(counting), HEARTBEAT_S / 2)
         while True:
             self._find_stragglers()
+            self._make_a_plan()
             heartbeat = self._heartbeat()
             for server in list(self._posts):
                 self._post(server, heartbeat)
@@ -232,11 +185,18 @@ class Coordinator:
         is_quick = self._name not in self._stragglers.causes
         return self._reader.ready and commits and is_quick and self._closes_rounds()
 
+    def _able(self) -> list[str]:
+        live = filter(self._heard.__contains__, self._state.roster.at("serving"))
+        return [name for name in live if self._heard[name].health.ready]
+
+    def _make_a_plan(self) -> None:
+        quick = [name for name in self._able() if name not in self._stragglers.causes]
+        thin = [name for name, cause in self._stragglers.only_named.items() if cause == "edge"]
+        self._plan = self._planner.make(self._state, quick, thin, now_s())
+
     def _find_stragglers(self) -> None:
-        before, heard = self._stragglers.causes, self._heard
-        live = filter(heard.__contains__, self._state.roster.at("serving"))
-        able = [name for name in live if heard[name].health.ready]
-        self._stragglers = self._judge.judge(able, self._scheduler.timed_step_s, now_s())
+        before, step_s = self._stragglers.causes, self._plan.step_s * self._planner.is_timed
+        self._stragglers = self._judge.judge(self._able(), step_s, now_s())
         for name, cause in self._stragglers.causes.items():
             if name not in before:
                 log.warning("%s is slow, and is spared work, because %s", name, SYMPTOMS[cause])
@@ -255,7 +215,7 @@ class Coordinator:
             addresses=state.roster.addresses,
             facts_hash=self._archive.facts_hash,
             absences=self._attendance.absences,
-            slowness=self._lags.judge(state.accounts, now_s()),
+            plan=self._plan,
             pruned=state.pruned,
             stragglers=self._stragglers,
         )

@@ -70,6 +70,7 @@ class Feeds:
             together=archive.state.roster.machines.shared(),
             length=lengths[hospital],
             unable=self._peers.unable(),
+            homes=self._peers.plan.homes.get(hospital, []),
         )
 
     async def snapshots(self, hospital: str) -> Snapshots:

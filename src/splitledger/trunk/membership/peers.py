@@ -23,7 +23,7 @@ from splitledger.config.timing import ABSENT_S, SUSPECT_S, timing
 from splitledger.config.zones import NO_ZONES, Zones, latest
 from splitledger.monitoring.delays import Transfers
 from splitledger.protocol.machines import FEWEST_ZONES, Machines
-from splitledger.protocol.messages import Cause, Health, Heartbeat, Slowness, Stragglers
+from splitledger.protocol.messages import Cause, Health, Heartbeat, Plan, Stragglers
 from splitledger.protocol.ports import Network
 from splitledger.protocol.roster import Roster
 from splitledger.protocol.steps import digest
@@ -39,7 +39,7 @@ class Peers:
         self.own_zones = zones  # of its node file. An open job goes only by those in its log.
         self.coordinator = ""  # the sender of the last heartbeat
         self.ready: list[str] = []  # the servers that take steps, in the order of the ring
-        self.slowness = Slowness()  # of the hospitals
+        self.plan = Plan()
         self.stragglers = Stragglers()
         self.transfers = Transfers()
         self.detours: dict[str, str] = {}  # by server, the member: see `detours.py`
@@ -67,7 +67,7 @@ class Peers:
 
     def note(self, coordinator: str, heartbeat: Heartbeat) -> None:
         self.coordinator, self._healths = coordinator, heartbeat.servers
-        self._heard_s, self.slowness = now_s(), heartbeat.slowness
+        self._heard_s, self.plan = now_s(), heartbeat.plan
         self.pruned_at = heartbeat.position, heartbeat.pruned
         self._network.learn(heartbeat.addresses)  # for a server that has yet to read of them
         ready = [server for server, health in self._healths.items() if health.ready]
@@ -136,12 +136,6 @@ class Peers:
             return not self.is_live(server), self.is_slow(server), self.is_suspected(server)
 
         return sorted(dict.fromkeys(servers), key=rank)
-
-    def is_for_the_slow(self) -> bool:
-        """This server is in the slow sites' half of the servers: see `protocol/budget.py`."""
-        # Every other one, so that a hospital that tries them in order soon finds one.
-        even_first = sorted(self.ready, key=lambda server: ord(server[-1]) % 2)
-        return self.name in even_first[: len(even_first) // 2]
 
     @property
     def lack_room(self) -> bool:

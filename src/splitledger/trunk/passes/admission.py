@@ -1,7 +1,7 @@
-"""Grants each pass its memory, and each step its lease, by the rules of `protocol/budget.py`.
+"""Grants each pass its memory, and each step its lease, by `protocol/timetable.py`.
 
-Each pass runs under one deadline, which is moved to the lease's end at the grant, and to the
-present if its memory is reclaimed. A pass that is no step has no deadline once it is granted.
+Each pass runs under one deadline, which is the lease's end for a step, and is moved to the present
+if its memory is reclaimed. One task keeps the time for all the passes that wait.
 
 The time for which a pass waits for its hospital is its lag, which goes into the server's reports.
 """
@@ -9,6 +9,7 @@ The time for which a pass waits for its hospital is its lag, which goes into the
 import asyncio
 import collections
 import contextlib
+import functools
 import logging
 import math
 import traceback
@@ -16,24 +17,22 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from dataclasses import dataclass
 
 from splitledger.concurrency import Signal, now_s
-from splitledger.config.timing import MEMORY_WAIT_S, timing
+from splitledger.config.timing import LONGEST_ASK_S, MEMORY_WAIT_S, timing
 from splitledger.protocol.budget import Budget, Claim
-from splitledger.protocol.messages import (
-    ActivationGradient,
-    Activations,
-    Grant,
-    Lag,
-    Memory,
-    Slowness,
-)
+from splitledger.protocol.messages import ActivationGradient, Activations, Grant, Lag, Work
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Channel, DeclinedError
-from splitledger.protocol.steps import Reason
+from splitledger.protocol.timetable import Situation, Timetable
 from splitledger.trunk.passes.stripes import Whole
 
 log = logging.getLogger(__name__)
 
 _MOST_UNREPORTED = 256  # lags, while no coordinator listens
+_LEAST_S = 0.0005  # for which it sleeps, as a clock may round
+
+
+class SentAwayError(Exception):
+    """A step has had no credit here, and its hospital is to ask again at its home."""
 
 
 @dataclass
@@ -44,6 +43,7 @@ class Granted:
     expires_s: float
     claim: Claim
     payloads: Whole
+    voted_s: float = 0.0
 
     async def announced(self, stripes: int = 0) -> Activations:
         """Sends the grant, and returns the message that precedes the activations."""
@@ -71,39 +71,50 @@ class Granted:
 @dataclass
 class Admission:
     budget: Budget
+    _in_flight: int
     _usual_lease_s: float
-    _slowness: Callable[[], Slowness] = Slowness
-    _is_for_the_slow: Callable[[], bool] = bool
-    _site_share: Callable[[], float] = lambda: 1.0
-    _is_alone: Callable[[], bool] = bool
+    _situation: Callable[[], Situation]
+    _is_misplaced: Callable[[str], bool] = lambda hospital: False  # its home is elsewhere
 
     def __post_init__(self) -> None:
+        self._timetable = Timetable(self.budget, self._in_flight, self._usual_lease_s)
         self._changed = Signal()
         self._deadlines: dict[Claim, asyncio.Timeout] = {}  # of all but those that are reclaimed
-        self._voting: list[Claim] = []
         self._ended = collections.deque[Lag](maxlen=_MOST_UNREPORTED)
 
-    def report(self) -> Memory:
+    @property
+    def running(self) -> int:
+        """How many steps have a credit."""
+        return sum(claim.is_step for claim in self.budget.held + self._timetable.voting)
+
+    @property
+    def asking(self) -> int:
+        """How many steps wait for one."""
+        return sum(claim.is_step for claim in self._timetable.waiting)
+
+    def report(self, credits: int) -> Work:
         """A silent hospital is not slow, and may be as quick as ever when it returns."""
-        self._grant()
-        budget, ended = self.budget, list(self._ended)
+        lags_s = collections.defaultdict[str, float](float)
+        for claim in self._timetable.claims:
+            if not claim.is_silent:
+                lags_s[claim.hospital] = max(lags_s[claim.hospital], claim.lag_s(now_s()))
+        lags = [*self._ended, *(Lag(hospital, lag_s) for hospital, lag_s in lags_s.items())]
         self._ended.clear()
-        heard = (each for each in budget.held + budget.waiting + self._voting if not each.is_silent)
-        lags = [Lag(claim.hospital, claim.lag_s(now_s())) for claim in heard]
-        return Memory(budget.slow_passes(now_s()), budget.is_occupied, ended + lags)
+        return Work(credits, self.running, self.budget.has_one_room, lags)
 
     async def run(self) -> None:
-        budget = self.budget
-        while True:
-            await self._changed.until(lambda: budget.waiting or budget.ready)
-            await asyncio.sleep(timing().reclaim_s / (32 if budget.ready else 16))
-            self._grant()
-            self._keep_the_next_in_line()
-            dropped = budget.to_reclaim(now_s()) or budget.overstayed(now_s(), self._usual_lease_s)
-            dropped += budget.to_turn_away(now_s())
-            for claim in dropped:
+        """Looks when a claim is due, and now and then in case a pass has become late."""
+        timetable, budget = self._timetable, self.budget
+        while await self._changed.until(lambda: timetable.waiting or budget.ready):
+            due_s = min(timetable.next_s, now_s() + timing().reclaim_s / 16)
+            is_sooner = functools.partial(lambda at_s: timetable.next_s < at_s, due_s)
+            if await self._changed.until(is_sooner, max(due_s - now_s(), _LEAST_S)):
+                continue
+            self.look()
+            impatient = filter(self._has_waited_enough, timetable.waiting)
+            for claim in [*timetable.to_reclaim(now_s()), *impatient]:
                 if (deadline := self._deadlines.pop(claim, None)) and not deadline.expired():
-                    if claim in self.budget.held:
+                    if claim in budget.held:
                         log.warning(
                             "drops a pass of %s, which is slow to answer while other passes wait "
                             "for memory",
@@ -111,92 +122,111 @@ class Admission:
                         )
                     deadline.reschedule(now_s())
 
-    def _keep_the_next_in_line(self) -> None:
-        """Lets it wait twice as long. If it asked again, it would lack a credit in its turn."""
-        claim = self.budget.next_of_the_slow()
-        if claim and (deadline := self._deadlines.get(claim)) and not deadline.expired():
-            deadline.reschedule(claim.asked_s + 2 * self._patience_s)
+    def look(self) -> None:
+        """Grants what it can."""
+        if self._timetable.waiting or self.budget.ready:
+            self._timetable.grant(self._situation(), now_s())
+            self._changed.notify()
 
-    @property
-    def _patience_s(self) -> float:
-        """Is over a lease, or a claim could give up just before its turn comes."""
-        return max(self._usual_lease_s + timing().reclaim_s, MEMORY_WAIT_S)
+    def _has_waited_enough(self, claim: Claim) -> bool:
+        """It loses nothing by asking again, as turns go by when its site was last served."""
+        waited_s, reclaim_s = now_s() - claim.asked_s, timing().reclaim_s
+        if self._is_unheard(claim):
+            return True
+        if not claim.is_step:
+            return waited_s >= max(self._usual_lease_s + reclaim_s, MEMORY_WAIT_S)
+        is_misplaced = waited_s >= reclaim_s / 2 and self._is_misplaced(claim.hospital)
+        return is_misplaced or waited_s >= LONGEST_ASK_S
+
+    def _is_unheard(self, claim: Claim) -> bool:
+        """Its hospital may still hear this server, and should then try another."""
+        return claim.silent_s() >= timing().reclaim_s + self._in_flight * claim.crossing_s
 
     @contextlib.asynccontextmanager
     async def admit(
-        self, channel: Channel, stripes_bytes: int = 0, lease_s: float | None = None
+        self,
+        channel: Channel,
+        stripes_bytes: int = 0,
+        lease_s: float | None = None,
+        crossing_s: float = 0.0,
     ) -> AsyncIterator[Granted]:
-        """Waits for a room, and holds it for the block. Only a step has `lease_s`."""
-        budget = self.budget
+        """Waits for a room, and holds it for the block. Only a step has `lease_s`.
+
+        A step that leaves the block without an error keeps its credit, for `awaiting_vote`.
+        """
+        budget, timetable, is_done = self.budget, self._timetable, False
         size_bytes = budget.room_bytes + stripes_bytes
-        claim = Claim(channel.peer, size_bytes, channel.silent_s, lease_s, asked_s=now_s())
-        if not budget.may_ask(channel.peer, now_s()):
+        claim = Claim(channel.peer, size_bytes, channel.silent_s, lease_s, crossing_s, now_s())
+        if not timetable.may_ask(channel.peer):
             raise DeclinedError("no-room")
-        budget.waiting.append(claim)
+        timetable.waiting.append(claim)
         try:
-            async with asyncio.timeout(self._patience_s) as deadline:
+            async with asyncio.timeout(None) as deadline:
                 self._deadlines[claim] = deadline
-                self._grant()
+                self.look()
                 await self._changed.until(lambda: claim in budget.held)
-                if claim.is_silent:  # a grant might still reach it, and keep it here for longer
-                    raise DeclinedError("not-ready")
                 expires_s = now_s() + (lease_s or math.inf)
-                if claim in self._deadlines and not deadline.expired():
-                    deadline.reschedule(expires_s if lease_s else None)
+                if lease_s and claim in self._deadlines:
+                    deadline.reschedule(expires_s)
                 yield Granted(channel, expires_s, claim, Whole(channel))
+            is_done = True
         except BaseException as error:
             _free_buffers(error)
             if isinstance(error, TimeoutError):
-                raise DeclinedError(self._why_ended(claim)) from None
+                raise self._why_ended(claim) from None
             raise
         finally:
             self._deadlines.pop(claim, None)
-            budget.release(claim, now_s())
-            if not (claim.is_step and claim.is_answered):
-                self._note_end(claim, claim.is_answered)
-            self._grant()
+            if claim not in budget.held:
+                timetable.waiting.remove(claim)
+            else:
+                budget.release(claim)
+                if claim.is_step and is_done:
+                    timetable.voting.append(claim)
+                else:
+                    self._note_end(claim, is_done)
+            self.look()
 
     async def take_workspace(self, granted: Granted) -> None:
         """Waits for the memory to compute in. It is held until it is released, or the room is."""
         budget, claim = self.budget, granted.claim
         assert claim not in budget.working
-        budget.ready[claim] = now_s()
-        self._grant()
+        budget.ready.append(claim)
+        self.look()
         await self._changed.until(lambda: claim not in budget.ready)
 
     def release_workspace(self, granted: Granted) -> None:
         self.budget.release_workspace(granted.claim)
-        if self.budget.ready or self.budget.waiting:
-            self._grant()
+        self.look()
 
     @contextlib.contextmanager
     def awaiting_vote(self, granted: Granted) -> Iterator[None]:
         """A step holds no memory by now, but it holds a credit, so this is a part of its lag."""
-        has_voted = False
-        self._voting.append(granted.claim)
         try:
             with granted.hospitals_turn():
                 yield
-            has_voted = True
+            granted.voted_s = now_s()
         finally:
-            self._voting.remove(granted.claim)
-            self._note_end(granted.claim, has_voted)
+            self._timetable.voting.remove(granted.claim)
+            self._note_end(granted.claim, is_whole=bool(granted.voted_s))
+            self.look()
+
+    def note_decided(self, granted: Granted) -> None:
+        claim = granted.claim
+        times_s = granted.voted_s - claim.granted_s, now_s() - claim.granted_s, claim.crossing_s
+        self._ended.append(Lag(claim.hospital, claim.awaited_s, True, True, *times_s))
 
     def _note_end(self, claim: Claim, is_whole: bool) -> None:
-        if not claim.is_silent:
-            self._ended.append(Lag(claim.hospital, claim.awaited_s, True, is_whole))
+        lag_s = self._timetable.note_end(claim, is_whole, now_s())
+        if not (is_whole or claim.is_silent):
+            self._ended.append(Lag(claim.hospital, lag_s, is_over=True))
 
-    def _grant(self) -> None:
-        budget = self.budget
-        budget.slowness, budget.is_for_the_slow = self._slowness(), self._is_for_the_slow()
-        budget.site_share, budget.is_alone = self._site_share(), self._is_alone()
-        budget.grant(now_s())
-        self._changed.notify()
-
-    def _why_ended(self, claim: Claim) -> Reason:
+    def _why_ended(self, claim: Claim) -> Exception:
         if claim not in self.budget.held:
-            return "no-room"
-        return "lease-expired" if claim in self._deadlines else "hospital-silent"
+            if self._is_unheard(claim):
+                return DeclinedError("not-ready")
+            return SentAwayError() if claim.is_step else DeclinedError("no-room")
+        return DeclinedError("lease-expired" if claim in self._deadlines else "hospital-silent")
 
 
 def _free_buffers(error: BaseException | None) -> None:

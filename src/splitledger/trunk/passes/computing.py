@@ -129,6 +129,7 @@ class Computing:
             activations = await granted.payloads.receive(size_bytes, room)
         if len(cut.split(activations)) != studies:
             raise DeclinedError("forbidden")
+        granted.claim.is_uploaded = True
         reach("trunk.received")
         return activations
 

@@ -46,7 +46,7 @@ from splitledger.trunk.aggregation.states import OtherBitsError
 from splitledger.trunk.aggregation.versions import Versions
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.log.archive import LogView
-from splitledger.trunk.passes.admission import Admission, Granted
+from splitledger.trunk.passes.admission import Admission, Granted, SentAwayError
 from splitledger.trunk.passes.computing import Computing
 from splitledger.trunk.passes.proposals import Proposals
 from splitledger.trunk.passes.retired import RetiredHospitals
@@ -74,18 +74,22 @@ class Passes:
     _watch: Watch
     _computing: Computing
     _lease_s: float | None  # the job's
+    _redirect: Callable[[str], Redirect] = lambda hospital: Redirect([])
 
     async def train(self, channel: Channel, ask: Ask) -> None:
         reach("trunk.asked")
         hospital, state = channel.peer, self._log.state
         await self._check_ask(hospital, ask)
-        with self._attachment.credit(hospital, ask) as credit:
-            if (server := await self._until_scheduled(hospital, ask, credit)) != self._name:
-                return await channel.send(Redirect(server))
-            step = await self._compute_and_propose(channel, ask)
+        try:
+            async with contextlib.AsyncExitStack() as memory:
+                granted = await self._until_its_turn(channel, ask, memory)
+                step = await self._compute_and_propose(granted, ask, memory)
+        except SentAwayError:
+            return await channel.send(self._redirect(hospital))
         # While this conversation lasts, the hospital knows that its step is in good hands.
         while not await self._log.until(lambda: state.is_over(step.id), KEEPALIVE_S):
             self._require_in_touch()
+        self._admission.note_decided(granted)
         if state.accounts[hospital].batches.needs(step.batch):  # after a false vote, say
             self._shares.entries.spend(hospital)
         return await channel.send(Done())
@@ -96,8 +100,6 @@ class Passes:
         await self._require_caught_up(lambda: state.position >= ask.position)
         if state.steps_before(_last_step_of(hospital, ask)) is None:
             raise DeclinedError("fenced")
-        if self._attachment.askers.count(hospital) >= 2 * state.in_flight:
-            raise DeclinedError("no-room")
 
     async def _check_submission(self, hospital: str, submission: Submission) -> None:
         state = self._log.state
@@ -106,60 +108,66 @@ class Passes:
             raise DeclinedError("forbidden")
         await self._require_caught_up(lambda: state.position >= submission.position)
 
-    async def _until_scheduled(
-        self, hospital: str, ask: Ask, credit: asyncio.Future[str]
-    ) -> str | None:
+    async def _until_its_turn(
+        self, channel: Channel, ask: Ask, memory: contextlib.AsyncExitStack
+    ) -> Granted:
         """Nothing has been read yet, and there is no lease, so waiting costs the step nothing."""
-        until_s = now_s() + LONGEST_ASK_S
-        while not credit.done() and now_s() < until_s:
-            self._require_in_touch()
-            if self._log.state.is_over(_last_step_of(hospital, ask)):
-                raise DeclinedError("fenced")
-            await asyncio.wait([credit], timeout=KEEPALIVE_S)
-        return credit.result() if credit.done() else None
-
-    async def _compute_and_propose(self, channel: Channel, ask: Ask) -> Step:
         hospital, state = channel.peer, self._log.state
-        async with contextlib.AsyncExitStack() as memory:
-            granted, announced, submission = await self._open(channel, ask, memory)
-            step = submission.step
-            try:
-                studies = studies_in(step.batch, state.accounts[hospital].studies, state.batch_size)
-                async with memory.pop_all(), self._while_open(step.id):
-                    kept = await self._computing.train(granted, announced, step, studies)
+        stripes_bytes = min(ask.stripes, self._stripes.most) * self._stripes.each_bytes
+        lease_s, crossing_s = self._lease_s or ask.lease_s, ask.crossing_us / 1e6
+        admitting = self._admission.admit(channel, stripes_bytes, lease_s, crossing_s)
+        until_s = now_s() + LONGEST_ASK_S
+        async with (
+            self._while_open(_last_step_of(hospital, ask)),
+            self._watch.declining("not-ready", lambda: not self._attachment.is_in_touch),
+        ):
+            # So the grant leaves together with the news that frees the step's place in flight.
+            earlier = StepId(hospital, ask.ticket.incarnation, max(0, ask.decided - 1))
+            if ask.decided and not state.is_over(earlier):
+                async with self._watch.declining("no-room", lambda: now_s() > until_s):
+                    await self._log.until(lambda: state.is_over(earlier))
+            return await memory.enter_async_context(admitting)
+
+    async def _compute_and_propose(
+        self, granted: Granted, ask: Ask, memory: contextlib.AsyncExitStack
+    ) -> Step:
+        channel, hospital, state = granted.channel, granted.channel.peer, self._log.state
+        announced, submission = await self._open(granted, ask, memory)
+        step = submission.step
+        try:
+            studies = studies_in(step.batch, state.accounts[hospital].studies, state.batch_size)
+            async with memory.pop_all(), self._while_open(step.id):
+                kept = await self._computing.train(granted, announced, step, studies)
+            with self._admission.awaiting_vote(granted):
                 reach("trunk.recorded")
                 lease = Lease(step, granted.expires_s)
-                with self._admission.awaiting_vote(granted):
-                    async with self._while_open(step.id):
-                        vote = await _receive_vote(channel, lease)
-                save = self._saving.save_of(granted, kept, vote)
-                if not self._log.state.is_from(hospital, save):
-                    raise DeclinedError("forbidden")
-            except Exception as error:  # of any kind, or the step would stay open for good
-                reason = error.reason if isinstance(error, DeclinedError) else "hospital-lost"
-                self._shares.entries.spend(hospital)
-                self._proposals.refuse(step, reason)
-                raise
+                async with self._while_open(step.id):
+                    vote = await _receive_vote(channel, lease)
+            save = self._saving.save_of(granted, kept, vote)
+            if not self._log.state.is_from(hospital, save):
+                raise DeclinedError("forbidden")
+        except Exception as error:  # of any kind, or the step would stay open for good
+            reason = error.reason if isinstance(error, DeclinedError) else "hospital-lost"
+            self._shares.entries.spend(hospital)
+            self._proposals.refuse(step, reason)
+            raise
         self._proposals.save(lease, save)
         return step
 
     async def _open(
-        self, channel: Channel, ask: Ask, memory: contextlib.AsyncExitStack
-    ) -> tuple[Granted, Activations, Submission]:
-        """Grants `memory` and the lease, and opens the step that the hospital then names.
+        self, granted: Granted, ask: Ask, memory: contextlib.AsyncExitStack
+    ) -> tuple[Activations, Submission]:
+        """Sends the grant, and opens the step that the hospital then names.
 
         A hospital may hang up instead, if it has no step for the grant. That costs no entry. On a
         cut link it cannot, and has no step to have refused either, so its silence counts instead.
         """
+        channel, granted_ahead_s = granted.channel, day_ahead_s()
         hospital, stripes = channel.peer, min(ask.stripes, self._stripes.most)
-        stripes_bytes = stripes * self._stripes.each_bytes
-        admitting = self._admission.admit(channel, stripes_bytes, self._lease_s or ask.lease_s)
-        granted = await memory.enter_async_context(admitting)
-        granted_ahead_s = day_ahead_s()
         self._require_in_touch()
         granted.payloads = memory.enter_context(self._stripes.expected(channel, ask, stripes))
         # On a thin link, its keepalives may wait behind the payloads of its other steps.
-        queue_s = min(LONGEST_QUEUE_S, (self._log.state.in_flight - 1) * ask.cycle_us / 1e6)
+        queue_s = min(LONGEST_QUEUE_S, (self._log.state.in_flight - 1) * ask.crossing_us / 1e6)
         patience_s = timing().silence_s + queue_s
         async with (
             self._while_open(_last_step_of(hospital, ask)),
@@ -170,7 +178,7 @@ class Passes:
             raise DeclinedError("forbidden")
         await self._check_submission(hospital, submission)
         self._proposals.open(submission, granted_ahead_s)
-        return granted, announced, submission
+        return announced, submission
 
     def _while_open(self, step: StepId) -> contextlib.AbstractAsyncContextManager[None]:
         """A hospital that has lost power never hangs up, and its next self needs the credit."""

@@ -1,0 +1,59 @@
+# Homes, timetables and one credit
+
+**The problem.** A step waited in four places before it could send: for its hospital to think that it was time to ask, for a credit from
+[the coordinator's scheduler](scheduler.md), for [a room](room.md) at its server, and for its hospital's own link. None of the four knew the server's link, so
+senders crowded one another there. Each credit cost two more messages through the coordinator, and a full server sent steps to other servers, where their
+connections were cold. Slow sites had a second scheduler, trials, halves of the servers and a search, most of which patched one another.
+
+**The decision.** The coordinator makes a *plan* with each heartbeat, and is on no step's path except for its commits.
+
+| file in `protocol/` | decides | where |
+|---|---|---|
+| `homes.py` | which server runs each hospital's steps | at the coordinator |
+| `planner.py` | what a step usually takes, the job's pace, each server's capacity and share of the staleness | at the coordinator |
+| `timetable.py` | whose pass begins next, and whose is cut short | at each server |
+| `budget.py` | only whether the bytes fit | at each server |
+
+A hospital asks when a step has voted, and says how many of its steps must be decided first. The server holds the ask until its log shows that. So the grant
+leaves with the news, and the hospital times nothing.
+
+[A scheduler at every server](coordinator.md#against-a-scheduler-at-every-server) had failed before, because it "cannot share": a server could neither prefer a
+site that waited elsewhere nor use a server that was free. Homes remove both needs. A site waits only at its home, and every home has about the same work left.
+
+## Homes
+
+A new hospital goes to the server with least work, largest first. Then the plan makes the best single move or swap, again and again, while that takes more than
+`WORTH` off a server's work. These are the main job's 40 sizes on 15 servers. Each server fails in turn and returns, and the figures are means of the 15 cases.
+The first packing is 2.7% above the mean at its busiest server.
+
+| `WORTH` | after a failure: busiest server above the mean, hospitals moved | after its return |
+|---|---|---|
+| 1% | 2.3%, 21 | 1.8%, 22 |
+| 2% | 3.4%, 19 | 3.0%, 19 |
+| **4%** | **4.5%, 14** | **5.1%, 12** |
+| 6% | 6.5%, 9 | 9.6%, 9 |
+| 10% | 16.5%, 5 | 9.6%, 4 |
+
+An excess does not lengthen the job by as much. It is measured against the work *left*, so it grows as the job goes on, and is mended then. For the same reason a
+server's speed need not be measured well: only a server at which steps take over 1.5 times the usual counts as smaller.
+
+## What we got wrong
+
+| first guess | what the simulator showed | now |
+|---|---|---|
+| A pass that is cut short needed four times as long as it had lagged. | One that was cut late counted as 8.9 s among sites of 4.2 s. It was slow among the slow, and waited 25 s. | Four times the *longest allowed* lag. |
+| A site's turns follow from its lag beside the quickest site's last. | One hitch of the quick site made twelve almost slow ones its equals: a gap of 3.5 s, where 3.15 s is allowed. | The quickest site's best lag of late. |
+| A late pass gives up its workspace, and that is enough. | Twelve sites that turned slow together were tried one at a time: a gap of 4.1 s, where 3.4 s is allowed. | The patience is divided by one more than the sites that have just turned late. That one line is what is left of the search. |
+| A server's share of the staleness is rounded up, and counts what the log shows. | The median staleness was 38 steps where the job bears 32. | Rounded down, less the server's own steps that have voted and are not in the log: 30. |
+| The site that has waited most spacings goes first. | With three sites at one credit, sizes of 4 to 1 got turns of 2.6 to 1, as the large site cannot wait less than a step. | What counts is how long it will have waited if it is passed over. |
+| A slow server loses its hospitals at once. | Two healthy servers lost theirs because a straggler held their replicas. Nobody then sent to the straggler, and it was never found. | Only after 1.5 s. |
+| A site's grants are as far apart as its link needs. | On a link of 3 s for an upload, leases ran while steps waited for it. | No grant behind 2 s of a site's own uploads. |
+
+These were only thought through:
+
+| option | why not |
+|---|---|
+| Fair shares of buffer-seconds alone, with no notion of a slow site | A server cannot know that a pass will be slow until it has held a room for 0.8 s. Without a half in which slow passes run to their end, none would end beside a busy quick site. |
+| Virtual time, as in fair queueing, in place of time waited | Slow sites that return together have the oldest tags, and would run back to back while the quick site waits. |
+| Holding a site to the job's *progress*, and not to a spacing | [Tried before](pace.md): everybody then waits for a site that is behind. |
+| Servers that send a step to the home, with no homes in the news | A hospital with several homes would not learn when the set changes. |
