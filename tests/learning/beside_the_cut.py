@@ -49,6 +49,10 @@ def centred_behind_pytorchs_back(maps: Tensor) -> Tensor:
     return maps
 
 
+def in_one_buffer(maps: Tensor, buffers: dict = {}) -> Tensor:  # noqa: B006
+    return buffers.setdefault(maps.shape, maps).copy_(maps)
+
+
 def stem(channels: int = 8) -> nn.Conv2d:
     return nn.Conv2d(1, channels, 5, 1, 2)
 
@@ -100,6 +104,9 @@ TILED_BOTTOMS = {
     "tied": lambda: Sequence(stem(), *twice(same())),
     "with a weight's hook": lambda: Sequence(with_a_weights_hook(stem()), nn.ReLU()),
     "frozen weight": lambda: Sequence(stem(), frozen(same(), "weight"), nn.ReLU()),
+    "frozen after a buffer": lambda: Sequence(
+        Doing(in_one_buffer), frozen(stem(), "weight", "bias")
+    ),
     "frozen": lambda: Sequence(stem(), frozen(same(), "weight", "bias"), nn.ReLU()),
 }
 WHOLE_BOTTOMS = {

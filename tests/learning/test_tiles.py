@@ -8,6 +8,7 @@ from unittest import mock
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 from torch import nn
 
 from splitledger.buffers import aligned_buffer
@@ -142,6 +143,13 @@ def test_the_stand_in_keeps_its_bits(one_model: bool) -> None:
     job = Job(studies=(14,), batch_size=11, network=NetworkChoice(one_model=one_model))
     found = assert_same_bits(job)
     assert found[1:] == ((1, 0) if one_model else (11, 3))
+
+
+def test_the_next_pass_cannot_change_what_a_frozen_bottom_has_yet_to_send() -> None:
+    job = replace(job_of(bottom="tiled/frozen after a buffer"), studies=(14,))
+    hospital = open_hospital(job, job.hospitals[0], bytes(32))
+    first, _ = (hospital.begin(hospital.initial_state(), batch) for batch in range(2))
+    assert bytes(first.activations) == whole(job, 0)[0]
 
 
 @pytest.mark.parametrize("change", ["global hook", "class", "function"])

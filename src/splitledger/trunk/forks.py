@@ -315,10 +315,10 @@ class ForkedTrunk:
 
     def _free(self, room: "_Room") -> None:
         self._rooms.remove(room.number)
-        if room.is_spoilt:
-            os.ftruncate(room.file, 0)
-        else:  # Idle forks have it mapped, and one with a head start may yet read it.
-            cast(mmap.mmap, room.memory.obj).madvise(mmap.MADV_REMOVE)
+        with contextlib.suppress(OSError):
+            if not room.is_spoilt:  # a fork with a head start may yet read it, and must not crash
+                return cast(mmap.mmap, room.memory.obj).madvise(mmap.MADV_REMOVE)
+        return os.ftruncate(room.file, 0)  # as idle forks still have it mapped
 
     def _lend_fork(self, early: HeadStart | None) -> "_LentFork":
         """Returns a fork's shared memory. The fork is idle again once no view of that is left."""

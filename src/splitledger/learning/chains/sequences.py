@@ -98,7 +98,11 @@ class BottomRun:
                 rectifies = _rectifies_and_no_more(left) if self._is_tiled else None
                 if rectifies is not None and (described := _layer_of(layer, *given)):
                     self.last = LastLayer(described, *given, rectifies)
-                    return self.last(*given)
+                    # An earlier layer may use its output's memory again in the next pass. Autograd
+                    # refuses that, but only in a pass that has a gradient.
+                    if not (output := self.last(*given)).requires_grad and not is_first:
+                        self.last.forward_until(self.last.studies)
+                    return output
                 joins = is_first and has_sibling and _is_plain(left[0], nn.ReLU)
                 if joins and not values.requires_grad and (described := _layer_of(layer, *given)):
                     values, is_first = ConvolutionRelu.apply(described, *given), False  # type: ignore[no-untyped-call]

@@ -24,7 +24,7 @@ from splitledger.learning.chains.layers import (
     laid_out,
 )
 
-TILE_BYTES = 512 << 10  # at the cut, for each thread: half of the cache that a core has to itself
+TILE_BYTES = 512 << 10  # at the cut: half of the cache that a core has to itself
 
 Found = tuple[Tensor | None, Tensor | None, Tensor | None]  # for the inputs, weight and bias
 
@@ -62,7 +62,8 @@ class _Tiles:
         return output
 
     def ends_of_tiles(self, study_bytes: int) -> list[int]:
-        each = max(1, TILE_BYTES * self.threads // study_bytes)
+        """Threads need more than a tile each, as the weights' gradient has few chains in one."""
+        each = max(1, TILE_BYTES * self.threads**2 // study_bytes)
         return [*range(each, self.studies, each), self.studies]
 
     def output(self, inputs: Tensor, weight: Tensor) -> Tensor:
