@@ -88,7 +88,8 @@ class Stepper:
         sent, making = outer.leaving()
         room, told, later = next(self.ring)[: len(sent)], 0, itertools.count()
         is_early = self.is_streamed and trunk.can_start_early
-        early = timed("forward", trunk.prepare, self.served, room, hides=True) if is_early else None
+        given = self.served, room, True
+        early = timed("forward", trunk.prepare, *given, hides=True) if is_early else None
         ends = iter(lambda: timed("begin", next, making, 0, hides=next(later) > 0), 0)
         for end in self.pieces(sent, room, ends):
             if early and told + len(room) / PARTS <= end < len(room):

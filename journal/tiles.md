@@ -19,7 +19,7 @@ Nothing here was measured over a real link, or on a machine whose cores were all
 |---|---|---|---|
 | stand-in | 31.2, 31.7 | 31.1, **15.8** | both sides, both ways |
 | `benchmarks/shapes/other.py`, float32 | 43.4, 43.4 | 43.4, **23.5** | both sides, both ways |
-| the same, with its default sparse cut | 52.5, 53.0 | 52.5, **36.5** | the gradient |
+| the same, with its default sparse cut | 44.0, 43.4 | 44.0, **26.1** | all but the bottom going forward, as the size is announced first |
 | `examples/networks/small.py` (BatchNorm) | 25.4, 25.8 | 25.4, 21.2 | the trunk's first layer, whose payload is too small to gain |
 | the examples' ViT, with one layer | 245, 243 | 245, 238 | the patch embedding |
 
@@ -45,11 +45,12 @@ Each figure is the ratio of a whole step's arithmetic to that of the code before
 | a trunk's activations are hashed only if it draws a random number | does not apply | with the next: 0.86 | 0.67 |
 | a hospital's state is copied once, and for a pass without its optimiser | 0.985 | | within the noise |
 | no search for tied weights in a part that has none | 0.98 | | |
+| a sparse tile is packed while it is in the cache | does not apply | does not apply | 0.64, beside 0.68 without it |
 
 Apart from those, copying the stand-in's two payloads took 1.8 ms in tiles, and 3.1 ms whole, as a tile is still in the cache. With tiles of 1 or 2 MiB it took 2.7 ms, so they have 512 KiB.
 A part that has only PyTorch's own layers is no longer deep-copied for each pass, which a profile had put at 0.5 ms for a bottom. In scoring, such a trunk also does without a copy of the activations.
 
-**So the stand-in's passes are hardly cheaper, and the aim of halving them is missed.** Users' networks gain a seventh to a third.
+**So the stand-in's passes are hardly cheaper, and the aim of halving them is missed.** The other shapes gain a seventh, or a third with their default cut.
 
 ## The roofline, and what binds
 
@@ -101,6 +102,6 @@ memory's budget. Instead an *idle* fork is told how much has arrived, and stays 
 
 ## What is left
 
-- A sparse payload's size is announced first, so its bottom goes forward whole, and its trunk has no head start. That leaves 13 ms more exposed than float32 does with the other shapes.
+- A sparse payload's size is announced first, so its bottom must finish before the first byte leaves. That is 6 ms with the other shapes.
 - The rounded formats cross whole.
 - The hospital writes its 16 MiB to memory, although each tile is sent from the cache. A ring of tiles would need a transport that never sends a piece again.

@@ -72,7 +72,7 @@ def streamed(job: Job, batch: int, chance: random.Random) -> Streamed:
     outer = hospital.begin(hospital.initial_state(), batch)
     sent, making = outer.leaving()
     room, ends = poisoned(len(sent)), [0]
-    prepared = trunk.prepare(served, room) if trunk.can_start_early else None
+    prepared = trunk.prepare(served, room, is_early=True) if trunk.can_start_early else None
     for end in making:
         for arrived in sorted([chance.randint(ends[-1], end), end]):
             room[ends[-1] : arrived] = sent[ends[-1] : arrived]
@@ -80,6 +80,8 @@ def streamed(job: Job, batch: int, chance: random.Random) -> Streamed:
                 prepared.arrived(arrived)
         ends.append(end)
     activations = bytes(room)
+    if prepared and prepared.first and batch == 0:
+        assert prepared.first.made_studies == job.batch_size
     inner = trunk.go_on(prepared or trunk.prepare(served, room), may_overwrite=True)
     pulled = outer.turn(inner.features)
     into = poisoned(hospital.cut.gradient_bytes(len(hospital.cut.split(sent)), len(sent)))
@@ -214,7 +216,7 @@ def test_a_value_that_is_not_finite_refuses_the_step_in_any_tile(place: int, mon
     served = trunk.served(trunk.initial_state())
     outer.turn(trunk.forward(served, room).features)
     np.frombuffer(room, np.float32)[place] = np.nan
-    (prepared := trunk.prepare(served, room)).arrived(len(room) // 2)
+    (prepared := trunk.prepare(served, room, is_early=True)).arrived(len(room) // 2)
     with pytest.raises(NonFiniteError):
         trunk.go_on(prepared, may_overwrite=True)
     outer.arriving(room)(len(room) // 2)

@@ -36,7 +36,7 @@ from splitledger.learning.tensors import (
     to_wire,
 )
 from splitledger.learning.update_rules import HospitalRules
-from splitledger.learning.wire import has_zeros_sent
+from splitledger.learning.wire import Bitmaps, has_zeros_sent
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.models import (
     Arriving,
@@ -318,19 +318,23 @@ class _Pass:
         self._bottom = bottom.train(weights, images, *key, through=run)
         self._last = run.last
         self._flow: flows.Flow | None = None
-        if self._last and not network.wire.is_plain:  # whose size must be known before it leaves
-            self._last.forward_until(self._last.studies)
         self._head: PartPass | None = None
         self._head_gradients: Tensors = {}
         # The check has seen one pass. A `forward` that takes another way here still loses nothing.
         with_zeros |= bool(network.cut.bitmap_bits and last_arithmetic(self._bottom.output))
-        self._sent = network.wire.pack(self._bottom.output, with_zeros)
-        self._bitmaps = network.wire.bitmaps_in(self._sent)
+        self._sent, self._bitmaps = self._packed(with_zeros)
         if self._bitmaps and not any(map(np.any, self._bitmaps)):
             # No value would come back, to say whether the gradient is missing.
-            self._sent = network.wire.pack(self._bottom.output, with_zeros=True)
-            self._bitmaps = network.wire.bitmaps_in(self._sent)
+            self._sent, self._bitmaps = self._packed(with_zeros=True)
         self.loss = math.nan
+
+    def _packed(self, with_zeros: bool) -> tuple[memoryview, Bitmaps]:
+        wire, last = self._network.wire, self._last
+        if last and not wire.is_plain:  # so its size must be known before it leaves
+            if not with_zeros:
+                return flows.without_zeros(wire, last, self._bottom.output)
+            last.forward_until(last.studies)
+        return (sent := wire.pack(self._bottom.output, with_zeros)), wire.bitmaps_in(sent)
 
     @property
     def activations(self) -> memoryview:

@@ -141,19 +141,19 @@ class Trunk:
 
     @functools.cached_property
     def can_start_early(self) -> bool:
-        """Whether `prepare` makes sense for activations that are still arriving."""
-        if not self._network.wire.is_plain:
+        """Whether `prepare` may be given activations that are still arriving."""
+        if not self._network.wire.is_exact:
             return False
         study = memoryview(bytes(self.cut.activation_bytes))
         with self._precision():
-            return bool(Prepared(self._network, self._network.trunk.initial, study).first)
+            return bool(Prepared(self._network, self._network.trunk.initial, study, 1).first)
 
     @_users_code()
-    def prepare(self, served: Buffer, activations: Buffer) -> "Prepared":
+    def prepare(self, served: Buffer, activations: Buffer, is_early: bool = False) -> "Prepared":
         if HALTED in (weights := self._weights(served)):
             raise NonFiniteError("the trunk has skipped a round, whose result was not finite")
         with self._precision():
-            return Prepared(self._network, weights, activations)
+            return Prepared(self._network, weights, activations, is_early * self._job.batch_size)
 
     def forward(self, served: Buffer, activations: Buffer, may_overwrite: bool = False) -> "Pass":
         """Begins a pass. If it `may_overwrite` the activations, their gradient may replace them."""
@@ -167,6 +167,7 @@ class Trunk:
         if network.choice.one_model and network.ending.pulls_other_classes(*shapes):
             as_logits = network.ending.in_training.as_logits
         with self._precision():
+            prepared = prepared.completed()
             return Pass(network, prepared, self._centring, self._pack, may_overwrite, as_logits)
 
     @_users_code()
@@ -371,18 +372,33 @@ def _mean_pull(network: BuiltNetwork, features: torch.Tensor, pulled: torch.Tens
 class Prepared:
     """A pass that has run none of the user's code. Its first layer may go ahead as bytes arrive."""
 
-    def __init__(self, network: BuiltNetwork, weights: Tensors, activations: Buffer) -> None:
-        self.weights, self.bitmaps = weights, network.wire.bitmaps_in(activations)
-        self.received = network.wire.unpack_with(activations, self.bitmaps)
+    def __init__(
+        self, network: BuiltNetwork, weights: Tensors, activations: Buffer, expected: int = 0
+    ) -> None:
+        """If the activations are still arriving, they are `expected` to be of so many studies."""
+        self.weights, self.activations, self._network = weights, activations, network
+        wire, self._sparse = network.wire, None
+        if expected and not wire.is_plain:
+            shape = expected, *network.activation_shape
+            self._sparse = flows.SparseActivations(wire, activations, shape)
+            self.received, self.bitmaps = self._sparse.tensor, self._sparse.bitmaps
+        else:
+            self.bitmaps = wire.bitmaps_in(activations)
+            self.received = wire.unpack_with(activations, self.bitmaps)
         self.received.requires_grad_(network.cut.has_gradient)
         self.first = network.trunk.first_layer(weights, self.received)
-        self.activations, self._study_bytes = activations, network.cut.activation_bytes
-        self.can_flow = flows.can_flow(network.wire, activations)
+        self.can_flow = flows.can_flow(wire, activations)
 
     def arrived(self, size_bytes: int) -> None:
-        """Only if the trunk `can_start_early`."""
-        if self.first and self.can_flow:
-            self.first.forward_until(size_bytes // self._study_bytes)
+        if self.first and self._sparse:
+            self.first.forward_until(self._sparse.unpack(size_bytes))
+        elif self.first and self.can_flow:
+            self.first.forward_until(size_bytes // self._network.cut.activation_bytes)
+
+    def completed(self) -> "Prepared":
+        if self._sparse and not self._sparse.finish():  # it is a short batch
+            return Prepared(self._network, self.weights, self.activations)
+        return self
 
 
 class Pass:

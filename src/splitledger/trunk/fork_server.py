@@ -264,7 +264,8 @@ class _Computer:
             if blobs:
                 self._pass = self._head_start = None
                 activations = self._mapped(order.rooms, blobs[0])[: order.size_bytes]
-                self._head_start = order.head_start, self._trunk.prepare(blobs[1], activations)
+                prepared = self._trunk.prepare(blobs[1], activations, is_early=True)
+                self._head_start = order.head_start, prepared
             if self._head_start:
                 self._head_start[1].arrived(order.arrived_bytes)
 
