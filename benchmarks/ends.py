@@ -17,6 +17,8 @@ import tempfile
 import time
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from benchmarks.__main__ import scaled_job
 from benchmarks.heat import BUILD, STEADY_SHARES, Heat
 from splitledger.cluster.logbook import Logbook
@@ -91,8 +93,10 @@ def main() -> None:
     parser.add_argument("--hospitals", type=int, default=40)
     parser.add_argument("--servers", type=int, default=16)
     parser.add_argument("--steps", type=int, default=5000)
+    parser.add_argument("--held-out", type=int, default=2048, help="studies at each hospital")
     options = parser.parse_args()
     job = scaled_job(options.hospitals, options.servers, 4, options.steps)
+    job = replace(job, data=replace(job.data, held_out=options.held_out))
     BUILD.mkdir(exist_ok=True)
     with (
         tempfile.TemporaryDirectory(dir=BUILD) as home,

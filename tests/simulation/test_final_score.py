@@ -1,12 +1,18 @@
-"""The passes of a hospital's final score are shared among the servers, by how quick those are."""
+"""The passes of a hospital's final score are shared among the servers, by how quick those are.
+
+They make way for the passes with which other hospitals still settle.
+"""
 
 import asyncio
 import collections
 
 import pytest
 
+from splitledger.concurrency import now_s
 from splitledger.config.job import Job
 from splitledger.hospital.boundary import Boundary
+from splitledger.hospital.scoring import Scorer
+from splitledger.hospital.settling import Settler
 from tests.simulation.model import HospitalHashes
 from tests.simulation.test_recoveries import run_for
 from tests.simulation.test_snapshot_losses import serving
@@ -36,3 +42,32 @@ def test_a_slow_server_gets_few_passes_and_the_results_keep_their_order(slow, mo
         run_for(alliance, 15)
     assert len(scored[0]) == BATCHES  # and the oracle has compared the score with its replay's
     assert 1 <= passes[slow] <= 4  # two to settle and two to score, if it is the home
+
+
+@pytest.mark.parametrize(
+    ("own_s", "other_s", "scores_after_s"),
+    [(2.0, 3.1, 3.1), (2.0, 20.0, 4.0), (12.0, 30.0, 22.0)],
+    ids=["until-all-have-filed", "or-as-long-again", "but-ten-seconds-at-most"],
+)
+def test_it_makes_way_for_a_hospital_that_still_settles(
+    own_s, other_s, scores_after_s, monkeypatch
+) -> None:
+    settle, score_snapshot = Settler.settle, Scorer._score_snapshot
+    began_s, scored_s = dict[int, float](), list[float]()  # each machine has its own clock
+
+    async def settling(self: Settler, *given, **named) -> bytes:
+        began_s[id(self)] = now_s()
+        await asyncio.sleep(own_s if len(began_s) == 1 else other_s)
+        return await settle(self, *given, **named)
+
+    async def scoring(self: Scorer, snapshot: int) -> None:
+        scored_s.append(now_s() - began_s[id(self._settler)])
+        await score_snapshot(self, snapshot)
+
+    monkeypatch.setattr(Settler, "settle", settling)
+    monkeypatch.setattr(Scorer, "_score_snapshot", scoring)
+    with serving(Job(studies=(64, 64), trunk_servers=3)) as alliance:
+        for hospital in alliance.hospitals:
+            hospital.start()
+        run_for(alliance, other_s + 6)
+    assert scored_s == pytest.approx([scores_after_s, other_s], abs=0.25)

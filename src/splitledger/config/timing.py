@@ -67,6 +67,7 @@ STRANDED_S = 10.0  # it repeats a server's word that a machine is missing for th
 ANSWER_S = 1.0  # for an entry to be read back, or a server to catch up with its caller
 WARM_PAYLOAD_S = 2.0  # one that takes so long has shown its link's speed, even on a new connection
 LONGEST_QUEUE_S = 10.0  # that a step's keepalives are allowed on a thin link, beyond `silence_s`
+SETTLING_FIRST_S = 10.0  # its final score makes way for so long at most, while others still settle
 METRICS_EVERY_S = 10.0
 MIRROR_EVERY_S = 4.0  # about this much of its training is computed again after a lost disk
 PROGRESS_EVERY_S = 5.0  # of a rebuild

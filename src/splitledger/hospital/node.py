@@ -496,7 +496,7 @@ class Hospital:
         self._servers.heard(news.ready, news.together)
         self._servers.homes = news.homes
         self._servers.take_steps_from(news.unable)
-        self._rebuilder.facts = news.length
+        self._rebuilder.facts, self._scorer.others_settle = news.length, news.is_settling
         self._mirror.is_confirmed |= not self._store.is_rewound
         await self._hear(news.items)
         if self._store.is_checkpoint_due:  # for the mirror, of a hospital that is idle

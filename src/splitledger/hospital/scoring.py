@@ -21,6 +21,7 @@ from typing import NamedTuple
 from splitledger.concurrency import Signal
 from splitledger.config.job import Job
 from splitledger.config.policy import Policy
+from splitledger.config.timing import SETTLING_FIRST_S
 from splitledger.hospital.boundary import Parcel
 from splitledger.hospital.home import HomeServer, LostVersionError, PrunedError
 from splitledger.hospital.measuring import Measurement, Measuring
@@ -68,6 +69,7 @@ class Scorer:
     def __post_init__(self) -> None:
         self._state, self._signer = self._store.state, self._store.signer
         self._waiting = collections.deque[_Model](maxlen=_MOST_WAITING)  # at each epoch's end
+        self.others_settle = False  # by the last news
 
     def note_step(self, version: int, to_measure: list[int]) -> None:
         """A step that read this version of the trunk was just applied, and may end an epoch."""
@@ -112,8 +114,17 @@ class Scorer:
                 state.unscored.remove(snapshot)
                 self._changed.notify()
         assert state.final_snapshot is not None
+        await self._make_way()
         await self._score_snapshot(state.final_snapshot)
         state.scored = True
+
+    async def _make_way(self) -> None:
+        """Its passes would hold up those for which the final snapshot is still waiting.
+
+        It waits no longer than its own part took, so a hospital that is slow or away costs little.
+        """
+        longest_s = min(SETTLING_FIRST_S, self._parts.last_filing_s)
+        await self._changed.until(lambda: not self.others_settle, longest_s)
 
     def _due(self) -> list[int]:
         """The snapshots of earlier epochs that can be scored."""

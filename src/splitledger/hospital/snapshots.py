@@ -14,10 +14,11 @@ has the settlement, and the mirror and a rebuild need no rule of their own.
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from splitledger.concurrency import Signal, Waits
+from splitledger.concurrency import Signal, Waits, now_s
 from splitledger.config.timing import SCRUB_S
 from splitledger.errors import FatalError
 from splitledger.hospital.home import HomeServer
@@ -49,6 +50,7 @@ class OwnParts:
     def __post_init__(self) -> None:
         self._unkept: set[int] = set()  # snapshots whose checkpoint is yet to be durable
         self.lost: list[int] = []  # whose parts it could not make again when it started
+        self._filing_since_s = math.inf  # the part that it is filing, or filed last
 
     async def write(self, marked: Marked, to_measure: list[int]) -> None:
         state = self._store.state
@@ -96,6 +98,11 @@ class OwnParts:
             else:
                 with self._waits.on("the trunk servers to store their part of the final snapshot"):
                     await self._changed.until(lambda: can_file() or not self._awaits_the_trunk())
+
+    @property
+    def last_filing_s(self) -> float:
+        """How long ago this process began to settle and file its latest part, or else 0."""
+        return max(0.0, now_s() - self._filing_since_s)
 
     def _awaits_the_trunk(self) -> bool:
         state = self._store.state
@@ -200,7 +207,7 @@ class OwnParts:
     async def _file(self, snapshot: int) -> None:
         state, model = self._store.state, self._model
         batches, measurement, settled = state.unmeasured.get(snapshot), None, None
-        inputs = None
+        inputs, self._filing_since_s = None, now_s()
 
         def part_with(statistics: bytes | None) -> Part:
             own = snapshot, self._hospital, state.incarnation, state.parts[snapshot], statistics

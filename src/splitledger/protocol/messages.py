@@ -244,6 +244,7 @@ class News(Tagged, frozen=True):
     goes_on: bool = False  # another `News` follows in this conversation, with the next facts
     unable: list[str] = []  # the servers that will not finish the steps that they have in good time
     homes: list[str] = []  # the servers at which this hospital is to run its steps: see `homes.py`
+    is_settling: bool = False  # the final snapshot is marked, and still lacks somebody's part
 
 
 class AskSnapshots(Tagged, frozen=True):

@@ -55,7 +55,13 @@ class Feeds:
         """A newcomer is answered soon in any case, as it may be waiting to hear who is ready."""
         archive, lengths = self._archive, self._archive.feed_lengths
         held_until_s = now_s() + (0 if is_newcomer else _HELD_S - held_s)
-        while not await archive.until(lambda: lengths[hospital] > follow.heard, KEEPALIVE_S):
+        state = archive.state
+        was_settling = state.is_trained and not state.finished
+
+        def has_news() -> bool:
+            return lengths[hospital] > follow.heard or (was_settling and state.finished)
+
+        while not await archive.until(has_news, KEEPALIVE_S):
             if now_s() > held_until_s or not self._is_in_touch():
                 break
         await self._require_same_log(hospital, follow)
@@ -71,6 +77,7 @@ class Feeds:
             length=lengths[hospital],
             unable=self._peers.unable(),
             homes=self._peers.plan.homes.get(hospital, []),
+            is_settling=state.is_trained and not state.finished,
         )
 
     async def snapshots(self, hospital: str) -> Snapshots:
