@@ -1,6 +1,7 @@
 """Tiles flow into a fork and out of it, and an upload that stalls keeps nothing from the others."""
 
 import asyncio
+import gc
 import itertools
 from types import SimpleNamespace
 
@@ -28,6 +29,7 @@ def server():
 
 @pytest.fixture(autouse=True)
 def a_quick_link_and_an_idle_fork(server, monkeypatch) -> None:
+    gc.collect()  # as an earlier test's traceback may hold the fork
     ticks = itertools.count()
     monkeypatch.setattr(forks, "time", SimpleNamespace(monotonic=lambda: next(ticks) * 1e-5))
     server[0].forward(server[1], floats(PIECE_BYTES, 0))

@@ -6,6 +6,9 @@ then their gradient, lie in a *room*, which any fork can map. So a pass can give
 forward again in another. Forks and rooms wait for the next pass, which uses the same pages. Rounds
 have forks of their own. Each version of the trunk lies once in memory (`shared_memory.py`).
 
+An idle fork may begin a pass while its activations are arriving (`head_starts.py`), and their
+gradient may begin to leave while the fork is still making it.
+
 All forks come from the fork server (`fork_server.py`), a program that has the trunk's numerics and
 has built the network. A call here only passes the work on, and waits for it (`calls.py`).
 """

@@ -265,9 +265,9 @@ static PyObject *call(bool (*compute)(Work *), PyObject *arguments) {
  * the weights and the bias. If a ReLU follows the layer, a further argument is that ReLU's
  * output, which for `convolve` is the target again.
  *
- * `correlate` can be called again and again while a batch arrives, by one thread at a time. Its last
- * argument is then (what `new_sums` gave, the studies so far), and all others stay the same. It
- * returns how many studies it has done with, and has written its results once those are all. */
+ * `correlate` can be called again and again while a batch arrives, by one thread at a time. Its
+ * last argument is then (what `new_sums` gave, the studies so far), and the others stay the same.
+ * It returns how many studies it has done with, and has written its results once those are all. */
 static PyObject *call_convolve(PyObject *module, PyObject *arguments) {
     return call(convolve, arguments);
 }

@@ -34,7 +34,7 @@ typedef struct {
     float *bias;    /* or NULL */
     const float *rectified; /* what a ReLU after the layer gives, laid out as the target; or NULL */
     Index threads, own_bytes;
-    char *memory;          /* `own_bytes` for each thread, and then any `tiles` but those of `sums` */
+    char *memory;          /* `own_bytes` for each thread, and then `tiles` if `sums` is NULL */
     float *tiles;          /* of all shares; or NULL if a thread has one at a time */
     Sums *sums;            /* or NULL, if one call takes the whole batch */
     Index studies;         /* that have come so far, if there are `sums` */
@@ -323,7 +323,7 @@ static void add_shares(int64_t thread, int64_t end_thread, void *shared) {
     }
 }
 
-/* Adds the boxes whose studies have all come. The call that adds the last one stores the results. */
+/* Adds the boxes whose studies have all come. The call that adds the last stores the results. */
 static bool correlate_further(Work *work, Index own_values, Index values) {
     const Layer *layer = &work->layer;
     Sums *sums = work->sums;
