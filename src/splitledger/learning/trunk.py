@@ -27,69 +27,47 @@ That depends on nothing but the round's inputs, so every server and every replay
 The hospitals have applied that round's steps, so the trunk then takes no more, and the job stops.
 """
 
-import contextlib
 import functools
 import logging
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 
 import torch
-from blake3 import blake3
 
 from splitledger.config.job import Job
 from splitledger.config.versions import FIRST, SECOND
 from splitledger.errors import BadInputError
-from splitledger.learning import flows, hyperparameters, optimisers, owners, pooling
+from splitledger.learning import hyperparameters, optimisers, owners, pooling
 from splitledger.learning.adding import HALTED, KEPT, add_up, is_halted, pack_narrowly, served_of
-from splitledger.learning.layout import Allocate, Arrays, header_of, pack, private_memory, views
+from splitledger.learning.layout import Allocate, header_of, pack, private_memory, views
 from splitledger.learning.measuring import add_batch
-from splitledger.learning.network.building import BuiltNetwork, network_of
+from splitledger.learning.network.building import network_of
 from splitledger.learning.network.one_model import FIXED, TAUGHT
-from splitledger.learning.network.torch_draws import LateKey
 from splitledger.learning.tensors import (
     Tensors,
     decode,
     decode_unaligned,
     encode,
-    from_wire,
     in_place,
-    is_missing,
-    pull_back,
     require_finite,
     to_wire,
 )
+from splitledger.learning.trunk_pass import Pass, Prepared, key_of, users_code
 from splitledger.learning.update_rules import RoundRules
 from splitledger.protocol.budget import SMALL_BYTES
 from splitledger.protocol.chunks import chunks_bytes
 from splitledger.protocol.models import (
     Arriving,
     Buffer,
-    Gradients,
-    Leaving,
-    ModelError,
     NonFiniteError,
     RoundFacts,
     TrunkSizes,
 )
-from splitledger.protocol.steps import digest
 
 log = logging.getLogger(__name__)
-
-Tell = Callable[[int, int], None]  # how many bytes of a payload are final, and how many it has
 
 # Of the weights. A user's optimiser works on a copy of a state as large as Adam's, and of the sum.
 _OWN_OPTIMISER_COPIES = 6
 _STALE = "stale"  # is kept beside each statistic of a state whose weights have moved on without it
-
-
-@contextlib.contextmanager
-def _users_code() -> Iterator[None]:
-    """It may raise anything, `SystemExit` too, and none of that may end a server."""
-    try:
-        yield
-    except (NonFiniteError, KeyboardInterrupt):
-        raise
-    except BaseException as error:
-        raise ModelError(f"{type(error).__name__}: {str(error)[:200]}") from error
 
 
 class Trunk:
@@ -148,19 +126,19 @@ class Trunk:
         with self._precision():
             return bool(Prepared(self._network, self._network.trunk.initial, study, 1).first)
 
-    @_users_code()
-    def prepare(self, served: Buffer, activations: Buffer, is_early: bool = False) -> "Prepared":
+    @users_code()
+    def prepare(self, served: Buffer, activations: Buffer, is_early: bool = False) -> Prepared:
         if HALTED in (weights := self._weights(served)):
             raise NonFiniteError("the trunk has skipped a round, whose result was not finite")
         with self._precision():
             return Prepared(self._network, weights, activations, is_early * self._job.batch_size)
 
-    def forward(self, served: Buffer, activations: Buffer, may_overwrite: bool = False) -> "Pass":
+    def forward(self, served: Buffer, activations: Buffer, may_overwrite: bool = False) -> Pass:
         """Begins a pass. If it `may_overwrite` the activations, their gradient may replace them."""
         return self.go_on(self.prepare(served, activations), may_overwrite)
 
-    @_users_code()
-    def go_on(self, prepared: "Prepared", may_overwrite: bool) -> "Pass":
+    @users_code()
+    def go_on(self, prepared: Prepared, may_overwrite: bool) -> Pass:
         """As `forward`, once all the activations have arrived."""
         network, as_logits = self._network, None
         shapes = network.logit_shape, network.label_shape
@@ -170,16 +148,16 @@ class Trunk:
             prepared = prepared.completed()
             return Pass(network, prepared, self._centring, self._pack, may_overwrite, as_logits)
 
-    @_users_code()
+    @users_code()
     def measure(self, served: Buffer, activations: Buffer, so_far: bytes) -> bytes:
         network, received = self._network, self._network.wire.unpack(activations)
         weights, means = self._weights(served), decode(so_far) if so_far else {}
         with self._precision(), torch.no_grad():
-            own = network.trunk.train(weights, received, _key(network, received)).statistics
+            own = network.trunk.train(weights, received, key_of(network, received)).statistics
         add_batch(means, network.trunk, weights, own, len(received))
         return encode(means)
 
-    @_users_code()
+    @users_code()
     def infer(self, served: Buffer, activations: Buffer, statistics: bytes = b"") -> bytes:
         received = self._network.wire.unpack(activations)
         weights = self._weights(served) | (decode(statistics) if statistics else {})
@@ -250,7 +228,7 @@ class Trunk:
             counters[HALTED] = torch.ones(1)
         return pack(arrays | {key: each.numpy() for key, each in counters.items()}, allocate)
 
-    @_users_code()
+    @users_code()
     def apply(
         self, state: memoryview, total: Buffer, facts: RoundFacts, allocate: Allocate
     ) -> memoryview:
@@ -337,140 +315,3 @@ def _left_out_of_versions(job: Job) -> frozenset[str]:
     trunk = network_of(job).trunk
     flags = (FIXED, TAUGHT) if job.network.one_model else ()
     return frozenset(trunk.initial.keys() - {*trunk.trained, *trunk.momenta, *flags})
-
-
-def _key(network: BuiltNetwork, received: torch.Tensor) -> LateKey:
-    """A hospital that rebuilds its weights names no step, but it does send the same activations.
-
-    They are hashed as unpacked, so that leaving out their zeros changes no draw.
-    """
-    if not network.trunk.keys_draws:
-        return b""
-    values = to_wire(received)
-
-    def hashing() -> bytes:
-        return blake3(values).digest()
-
-    return hashing if network.trunk.copies_input else hashing()  # before they can be written to
-
-
-def _mean_pull(network: BuiltNetwork, features: torch.Tensor, pulled: torch.Tensor) -> torch.Tensor:
-    """Returns what all studies ask of the features alike.
-
-    Features that are the model's outputs may be probabilities. A study that is surely wrong pulls
-    on those without bound, so the mean is taken of the pulls on the logits.
-    """
-    is_output = network.arithmetic > SECOND.arithmetic and network.features_are_outputs
-    if not is_output or (given := network.ending.in_training).kind == "logits":
-        return pulled.mean(0)
-    with torch.enable_grad():
-        logits = given.as_logits(outputs := features.detach().requires_grad_())
-        on_logits = pull_back([(given.of_logits(logits), pulled)], {"": logits})[""]
-        return pull_back([(logits, on_logits.mean(0).expand_as(logits))], {"": outputs})[""]
-
-
-class Prepared:
-    """A pass that has run none of the user's code. Its first layer may go ahead as bytes arrive."""
-
-    def __init__(
-        self, network: BuiltNetwork, weights: Tensors, activations: Buffer, expected: int = 0
-    ) -> None:
-        """If the activations are still arriving, they are `expected` to be of so many studies."""
-        self.weights, self.activations, self._network = weights, activations, network
-        wire, self._sparse = network.wire, None
-        if expected and not wire.is_plain:
-            shape = expected, *network.activation_shape
-            self._sparse = flows.SparseActivations(wire, activations, shape)
-            self.received, self.bitmaps = self._sparse.tensor, self._sparse.bitmaps
-        else:
-            self.bitmaps = wire.bitmaps_in(activations)
-            self.received = wire.unpack_with(activations, self.bitmaps)
-        self.received.requires_grad_(network.cut.has_gradient)
-        self.first = network.trunk.first_layer(weights, self.received)
-        self.can_flow = flows.can_flow(wire, activations)
-
-    def arrived(self, size_bytes: int) -> None:
-        if self.first and self._sparse:
-            self.first.forward_until(self._sparse.unpack(size_bytes))
-        elif self.first and self.can_flow:
-            self.first.forward_until(size_bytes // self._network.cut.activation_bytes)
-
-    def completed(self) -> "Prepared":
-        if self._sparse and not self._sparse.finish():  # it is a short batch
-            return Prepared(self._network, self.weights, self.activations)
-        return self
-
-
-class Pass:
-    def __init__(
-        self,
-        network: BuiltNetwork,
-        prepared: Prepared,
-        centring: float,
-        pack_gradient: Callable[[Arrays, Allocate], memoryview],
-        may_overwrite: bool,
-        as_logits: Callable[[torch.Tensor], torch.Tensor] | None,  # if `taught_by` needs them
-    ) -> None:
-        received, key = prepared.received, _key(network, prepared.received)
-        forward = network.trunk.train(prepared.weights, received, key, through=prepared.first)
-        forward.output = forward.output.float()
-        # Every activation reaches every feature of its study, so 16 MiB need not be searched.
-        require_finite("the activations or the trunk's features are", [forward.output])
-        first = prepared.first if may_overwrite and network.cut.has_gradient else None
-        given = received, prepared.activations, prepared.bitmaps
-        flow = flows.Flow(*given) if first and prepared.can_flow else None
-        self._held = [(received, forward, prepared.weights, prepared.bitmaps, first, flow)]
-        self._network, self._centring, self._pack = network, centring, pack_gradient
-        self._as_logits, self.gradient_norm = as_logits, 0.0
-        self.features = bytes(to_wire(forward.output))
-
-    def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
-        activation_gradient, gradient = self._backward(feature_gradient, private_memory)
-        return activation_gradient, bytes(gradient)
-
-    def finish(
-        self,
-        feature_gradient: Buffer,
-        allocate: Allocate | None = None,
-        leaving: Leaving | None = None,
-        tell: Tell = lambda *_: None,
-    ) -> Gradients:
-        """`tell` may be told that the activations' first bytes have become their gradient."""
-        found = self._backward(feature_gradient, allocate or private_memory, tell)
-        return Gradients(*found, digest(found[1]))
-
-    @_users_code()
-    def _backward(
-        self,
-        feature_gradient: Buffer,
-        allocate: Allocate,
-        tell: Tell = lambda *_: None,
-    ) -> tuple[memoryview, Buffer]:
-        received, forward, weights, bitmaps, first, flow = self._held.pop()
-        network, reported = self._network, {}
-
-        def pass_on(studies: int) -> None:
-            if flow:
-                flow.pack(studies)
-                tell(flow.final_bytes, len(flow.payload))
-
-        if first:
-            first.give_up_inputs(pass_on)
-        pulled = from_wire(feature_gradient, network.feature_shape)
-        if network.choice.one_model:
-            logits = self._as_logits(forward.output.detach()) if self._as_logits else None
-            taught = pooling.taught_by(pulled, network.pools_classes, logits)
-            reported = pooling.report(network.trunk, weights, forward.statistics, taught)
-        if self._centring and not is_missing(pulled):
-            pulled = pulled.sub(_mean_pull(network, forward.output, pulled), alpha=self._centring)
-        wanted = {"activations": received} if network.cut.has_gradient else {}
-        found = forward.gradients(forward.output, pulled, None, **wanted)
-        gradients = {name: found[name] for name in network.trunk.trained}
-        self.gradient_norm = require_finite("the trunk's gradient is", gradients.values())
-        arrays = {name: each.detach().numpy() for name, each in (gradients | reported).items()}
-        table = self._pack(arrays, allocate)
-        if not wanted:
-            return memoryview(b""), table
-        if flow and flow.final_bytes == len(flow.payload):
-            return flow.payload, table
-        return network.wire.pack_gradient(found["activations"], bitmaps), table

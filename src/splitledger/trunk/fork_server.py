@@ -43,7 +43,8 @@ from splitledger.trunk import shared_memory
 from splitledger.trunk.calls import Call, Wait, blocking
 
 if TYPE_CHECKING:
-    from splitledger.learning.trunk import Pass, Prepared, Trunk
+    from splitledger.learning.trunk import Trunk
+    from splitledger.learning.trunk_pass import Pass, Prepared
 
 log = logging.getLogger(__name__)
 
