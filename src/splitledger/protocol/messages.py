@@ -324,6 +324,7 @@ class Plan(msgspec.Struct, frozen=True, array_like=True):
     largest_steps: Number = 0  # that this site has in all
     median: str = ""  # the site whose progress stands for the job's
     lags_s: dict[str, float] = {}  # of each site's last pass
+    worsts_s: dict[str, float] = {}  # likewise, but one quick pass only halves it
     is_starting: bool = False  # some sites have yet to, and the job keeps its best epoch
 
 

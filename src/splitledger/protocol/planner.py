@@ -42,6 +42,7 @@ class _Site:
         default_factory=lambda: collections.deque(maxlen=_SAMPLES)
     )
     lag_s: float | None = None  # of its last pass, or of one under way that is longer
+    worst_s: float = 0.0
     strikes: int = 0  # its passes in a row that have lagged too long
     was_moved: bool = False  # for that reason
     heard_s: float = -math.inf
@@ -84,6 +85,7 @@ class Planner:
                 server.own_s = own_s if server.own_s is None else (3 * server.own_s + own_s) / 4
             if lag.is_whole or lag.for_s > (site.lag_s or self.plan.lag_s):
                 site.lag_s = lag.for_s
+            site.worst_s = max(lag.for_s, site.worst_s / (2 if lag.is_whole else 1))
             if lag.is_whole and not is_long:
                 site.strikes, site.was_moved = 0, False
             site.strikes += lag.is_over and is_long
@@ -111,9 +113,9 @@ class Planner:
             shares = _shares(loads, homes, capacities)
         self._planned_s = now_s
         lags_s = {name: site.lag_s for name, site in sites.items() if site.lag_s is not None}
-        self.plan = replace(
-            plan, homes=homes, shares=shares, lags_s=lags_s, is_starting=is_starting
-        )
+        worsts_s = {name: site.worst_s for name, site in sites.items()}
+        plan = replace(plan, lags_s=lags_s, worsts_s=worsts_s)
+        self.plan = replace(plan, homes=homes, shares=shares, is_starting=is_starting)
         return self.plan
 
     def _paced(self, batches: Mapping[str, Batches], sites: dict[str, _Site], now_s: float) -> Plan:

@@ -159,7 +159,11 @@ class Timetable:
             site.lag_s, site.worst_s, site.cuts = lag_s, max(lag_s, site.worst_s / 2), 0
             site.best_s = min(lag_s, 1.25 * max(_LEAST_S, site.best_s))
         elif lag_s >= (long_s := min(self._longest_s, longest_lag_s(site.lag_s or 0.0))):
-            site.lag_s = site.worst_s = lag_s = max(lag_s, CUT_SHORT_TIMES * long_s)
+            # Nothing new is learnt of a slow site whose pass was no slower than its last.
+            last_s = site.lag_s or 0.0
+            is_as_known = last_s >= long_s and lag_s < longest_lag_s(last_s)
+            lag_s = max(lag_s, last_s if is_as_known else CUT_SHORT_TIMES * long_s)
+            site.lag_s, site.worst_s = lag_s, max(site.worst_s, lag_s)
             site.cuts, site.granted_s, site.started_s = site.cuts + 1, now_s, now_s
         else:  # a site whose passes all fail must not keep the slow sites out for ever
             site.worst_s = min(2 * max(site.worst_s, lag_s), max(site.worst_s, self._usual_lease_s))
@@ -255,6 +259,8 @@ class Timetable:
         since_s = now_s - timing().reclaim_s
         here = [claim.hospital for claim in heard]
         here += [name for name, site in self._sites.items() if site.ended_s > since_s]
+        for name in {*here}.difference(self._lags_s):  # which may come from another server
+            self._sites[name].worst_s = plan.worsts_s.get(name, self._sites[name].worst_s)
         self._lags_s = lags_s = {name: self._last_lag_s(name, plan, now_s) for name in here}
         for claim in heard:
             lags_s[claim.hospital] = max(lags_s[claim.hospital], claim.lag_s(now_s))
