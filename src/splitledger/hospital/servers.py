@@ -50,6 +50,7 @@ class Servers:
         # Of each server that has failed every step of late: since when it gets none, and how long.
         self._shunned: dict[str, tuple[float, float]] = {}
         self.homes: list[str] = []
+        self._sent_s = -math.inf  # when a server last sent it there
         self._turns = itertools.count()
         self._refuge = ""  # where a step last went that could not go home
         self._steps: dict[asyncio.Timeout, tuple[str, float]] = {}  # where each began, and when
@@ -160,9 +161,8 @@ class Servers:
         """Returns the server at which the next step is to ask."""
         acceptable = self._quick(self._apart() or self._trusted())
         # Until some server has served it again, it would only look for one less widely.
-        homes = [
-            s for s in self.homes if s in acceptable and self._last_failed_s(s) <= self._voted_s
-        ]
+        served_s = max(self._voted_s, self._sent_s)
+        homes = [s for s in self.homes if s in acceptable and self._last_failed_s(s) <= served_s]
         if homes:
             return homes[next(self._turns) % len(homes)]
         # Steps that spread over several servers would leave all their lanes too idle to get warm.
@@ -171,7 +171,7 @@ class Servers:
         return self._refuge
 
     def sent_away(self, server: str, redirect: Redirect) -> None:
-        self.homes = redirect.homes
+        self.homes, self._sent_s = redirect.homes, now_s()
         if server == self._refuge and not redirect.takes_steps:
             self._refuge = ""
 

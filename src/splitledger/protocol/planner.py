@@ -9,6 +9,7 @@ steps it runs, and a site that is stalled has none. So no site can hold the othe
 """
 
 import collections
+import itertools
 import math
 import statistics
 from collections.abc import Callable, Collection, Iterable, Mapping
@@ -43,7 +44,7 @@ class _Site:
     )
     lag_s: float | None = None  # of its last pass, or of one under way that is longer
     worst_s: float = 0.0
-    strikes: int = 0  # its passes in a row that have lagged too long
+    strikes: int = 0  # for its passes in a row that lagged too long. One cut short may be a hitch.
     was_moved: bool = False  # for that reason
     heard_s: float = -math.inf
 
@@ -88,7 +89,7 @@ class Planner:
             site.worst_s = max(lag.for_s, site.worst_s / (2 if lag.is_whole else 1))
             if lag.is_whole and not is_long:
                 site.strikes, site.was_moved = 0, False
-            site.strikes += lag.is_over and is_long
+            site.strikes += (lag.is_over and is_long) * (2 if lag.is_whole else 1)
 
     def forget(self, server: str) -> None:
         self._servers.pop(server, None)
@@ -193,13 +194,15 @@ class Planner:
         slow = [name for name in loads if self._sites[name].strikes > 1]
         for name in slow:  # in case it is the way to its home that is slow
             site = self._sites[name]
-            if site.strikes > self._in_flight(name) and not site.was_moved and name in before:
+            if site.strikes > 2 * self._in_flight(name) and not site.was_moved and name in before:
                 site.was_moved, at = True, [n for n, s in enumerate(names) if s in before[name]]
                 before[name] = [names[(max(at, default=0) + 1) % len(names)]]
         groups = [([*loads], names)]
         # A server with one room has no half for the slow sites, so they get half of the servers.
         are_cramped = all(self._servers[name].work.has_one_room for name in names)
         if are_cramped and 0 < len(slow) < len(loads) and (half := -(len(names) // 2)):
+            struck = (self.plan.homes.get(n, ()) for n in loads if self._sites[n].strikes)
+            names.sort(key=collections.Counter(itertools.chain(*struck)).__getitem__)  # few move
             groups = [([n for n in loads if n not in slow], names[:half]), (slow, names[half:])]
         is_due = capacities.keys() != self.plan.shares.keys()
         if is_due := is_due or not 0 <= now_s - self._balanced_s < PLANNED_S:

@@ -154,7 +154,7 @@ class Admission:
 
         A step that leaves the block without an error keeps its credit, for `awaiting_vote`.
         """
-        budget, timetable, is_done = self.budget, self._timetable, False
+        budget, timetable, granted, is_done = self.budget, self._timetable, None, False
         size_bytes = budget.room_bytes + stripes_bytes
         claim = Claim(channel.peer, size_bytes, channel.silent_s, lease_s, crossing_s, now_s())
         if not timetable.may_ask(channel.peer):
@@ -168,12 +168,12 @@ class Admission:
                 expires_s = now_s() + (lease_s or math.inf)
                 if lease_s and claim in self._deadlines:
                     deadline.reschedule(expires_s)
-                yield Granted(channel, expires_s, claim, Whole(channel))
+                yield (granted := Granted(channel, expires_s, claim, Whole(channel)))
             is_done = True
         except BaseException as error:
             _free_buffers(error)
             if isinstance(error, TimeoutError):
-                raise self._why_ended(claim) from None
+                raise self._why_ended(claim, has_begun=bool(granted)) from None
             raise
         finally:
             self._deadlines.pop(claim, None)
@@ -183,7 +183,7 @@ class Admission:
                 budget.release(claim)
                 if claim.is_step and is_done:
                     timetable.voting.append(claim)
-                else:
+                elif granted:  # or it was given its room just as it was sent away
                     self._note_end(claim, is_done)
             self.look()
 
@@ -221,8 +221,8 @@ class Admission:
         if not (is_whole or claim.is_silent):
             self._ended.append(Lag(claim.hospital, lag_s, is_over=True))
 
-    def _why_ended(self, claim: Claim) -> Exception:
-        if claim not in self.budget.held:
+    def _why_ended(self, claim: Claim, has_begun: bool) -> Exception:
+        if not has_begun:
             if self._is_unheard(claim):
                 return DeclinedError("not-ready")
             return SentAwayError() if claim.is_step else DeclinedError("no-room")
