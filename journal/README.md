@@ -55,6 +55,7 @@ Other pages have [the targets that we missed](missed-targets.md), [how long the 
 
 | speed | we chose | over |
 |---|---|---|
+| [Homes, timetables and one credit](one-credit.md) | hospitals packed onto servers, each of which decides who sends next | credits from the coordinator, with lags, trials and searches |
 | [One scheduler](scheduler.md) | credits from one place, taken before any weights are read | sixteen rules that each saw a part |
 | [Fewer rules](fewer-rules.md) | delete the six that no scene, test or seed needs | keeping every repair |
 | [One coordinator](coordinator.md) | a coordinator named in the log | duties that each server derives |

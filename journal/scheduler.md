@@ -1,5 +1,7 @@
 # One scheduler
 
+[Homes and timetables](one-credit.md) have since replaced it, and keep most of its rules.
+
 **The problem.** In 0.1 sixteen rules in ten files decided when a step might run: a hospital's pace and window,
 a server's slots, its version lag, urgency, favourites, and repairs for each. None of them saw the whole job.
 So a step read its weights and then queued, and servers stood half idle while steps grew stale. The median

@@ -15,7 +15,7 @@ different servers, so a hospital's own thin link blames no server. That takes tw
 
 **What is left.** Neither kind of server is spared work at once, and the hospitals that use a thin one are taken for slow. In the simulator they kept 68% to 95% of their speed from the fifth
 to the tenth second, and 85% or more over half a minute. With a server that computes 8 times as slowly, they kept 70% to 89%, and
-81% or more. A ledger's leader that is cut from one server is not slow, and the table of cut links shows that it costs little.
+81% or more. Since [homes](../one-credit.md), they keep 80% or more beside that server from the fifth second, with eight seeds. A ledger's leader that is cut from one server is not slow, and the table of cut links shows that it costs little.
 
 **Test.** `test_a_server_that_computes_slowly_but_wakes_on_time_is_named` and
 `test_a_server_whose_link_is_thin_only_towards_the_hospitals_is_named` in `tests/simulation/test_slow_nodes.py`. The lost speed is

@@ -178,8 +178,11 @@ def test_grants_are_as_far_apart_as_an_upload_takes_at_the_server() -> None:
 
 def test_a_thin_link_spaces_only_its_own_sites_grants() -> None:
     server = Server()
-    server.ask("a", crossing_s=2), server.ask("a", crossing_s=2), server.ask_all("bb")
-    assert [sorted(server.grant(at_s)) for at_s in (0, 1.5, 2)] == [[*"abb"], [*"abb"], [*"aabb"]]
+    server.ask_all("bb")
+    first, *_ = (server.ask("a", crossing_s=1) for _ in range(3))
+    assert [server.grant(at_s) for at_s in (0, 0.8, 1, 5)] == ["bab", "bab", "baba", "baba"]
+    first.is_uploaded = True  # so that less of its own is ahead of the third
+    assert server.grant(5) == "babaa"
 
 
 # The memory.

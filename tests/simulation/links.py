@@ -132,6 +132,7 @@ def play(
             alike = lambda loads, *rest: pack(dict.fromkeys(loads, Load(1)), *rest)  # noqa: E731
             patch.setattr(planner, "pack", alike)
         for machine in alliance.servers + alliance.hospitals:
+            machine.busy_share = 0.0  # as each has cores to spare
             machine.start()
         world.run(lambda: bool(saved))
         began_s = world.now_s
