@@ -107,6 +107,37 @@ def test_an_implant_changes_no_tissue(tmp_path):
     assert (plain != metal).sum() == 1
 
 
+def in_a_unit(path: Path, write, unit: str, slope: float, stored):
+    """An enhanced file names its unit in a mapping, and any other in `Units`."""
+    tags = {"RescaleSlope": slope, "RescaleIntercept": 0}
+    if write is not enhanced:
+        return write(path, "PT", lambda n: tags | {"Units": unit}, stored * slope)
+    written = enhanced(path, "PT", lambda n: tags, stored * slope)
+    code = dataset(CodeValue={"BQML": "Bq/ml", "GML": "g/ml{SUVbw}"}[unit])
+    mapping = dataset(RealWorldValueSlope=slope, RealWorldValueIntercept=0)
+    mapping.MeasurementUnitsCodeSequence = [code]
+    study = pydicom.dcmread(path)
+    study.SharedFunctionalGroupsSequence[0].RealWorldValueMappingSequence = [mapping]
+    study.save_as(path)
+    return written
+
+
+@pytest.mark.parametrize("write", [one_file, series, enhanced])
+@pytest.mark.parametrize(("unit", "slope", "grey"), [("BQML", 16, 10_000), ("GML", 2**-8, 2.5)])
+def test_a_full_bladder_changes_no_other_uptake(tmp_path, write, unit, slope, grey):
+    (with_bladder := (usual := BODY * 8.0).copy())[1, 0, :2] = 15_000, 30_000
+    for name, stored in ("usual", usual), ("bladder", with_bladder):
+        path, shape, values = in_a_unit(tmp_path / name, write, unit, slope, stored)
+        [scan] = read_scan(path, shape)
+        np.testing.assert_allclose(scan, 4 * values / (values + grey) - 2, atol=1e-5)
+    assert np.ptp(read_scan(path, shape, "stretch")) == 4
+
+
+def test_counts_have_no_unit_and_are_stretched(tmp_path):
+    path, shape, _ = in_a_unit(tmp_path / "a", series, "CNTS", 1, BODY)
+    np.testing.assert_array_equal(read_scan(path, shape), read_scan(path, shape, "stretch"))
+
+
 def test_no_slice_of_an_mri_lends_the_others_its_window(tmp_path):
     plain, each, one = (
         read_scan(*series(tmp_path / name, "MR", HEADERS[name])[:2])
@@ -186,6 +217,32 @@ def test_a_range_that_all_scans_share_is_kept_as_their_window(tmp_path):
 def test_a_raw_scan_is_not_shown_through_the_window_of_normalised_ones(tmp_path):
     with pytest.raises(BadInputError, match="from 0 to 1, shows them only in black and white"):
         read_scan(write_site(tmp_path, [400]) / "0.nii", FLAT, (0.0, 1.0))
+
+
+@pytest.mark.parametrize("modality", ["MR", "PT"])
+def test_nor_is_a_raw_series(tmp_path, modality):
+    path, shape, _ = series(tmp_path / "raw", modality, HEADERS["none"], BODY * 8)
+    with pytest.raises(BadInputError, match="from 0 to 1, shows them only in black and white"):
+        read_scan(path, shape, (0.0, 1.0))
+
+
+@pytest.mark.parametrize("name", ["a.jpg", "a.png", "a.nii", "8.dcm", "12.dcm"])
+def test_fewer_bits_are_not_shown_through_the_window_of_sixteen(tmp_path, name):
+    path, values = tmp_path / name, np.uint8(BODY[3])
+    if name == "a.nii":
+        nibabel.save(nibabel.Nifti1Image(values, np.eye(4)), path)
+    elif name == "12.dcm":
+        write_dicom(path, np.uint16(values) * 16, BitsStored=12, HighBit=11)
+    else:
+        write_dicom(path, values) if name == "8.dcm" else Image.fromarray(values).save(path)
+    with pytest.raises(BadInputError, match="from 0 to 65535, shows them in nearly one shade"):
+        read_scan(path, FLAT, (0.0, 65535.0))
+
+
+def test_a_normalised_volume_is_not_shown_through_the_window_of_raw_ones(tmp_path):
+    nibabel.save(nibabel.Nifti1Image(np.float32(BODY.T / 255), np.eye(4)), tmp_path / "a.nii")
+    with pytest.raises(BadInputError, match="from 0 to 255, shows them in nearly one shade"):
+        read_scan(tmp_path / "a.nii", SHAPE, (0.0, 255.0))
 
 
 def test_eight_bits_with_a_rescale_need_a_window_too(tmp_path):

@@ -146,6 +146,7 @@ def test_a_clip_follows_it_too(tmp_path):
     [
         {"PatientOrientation": ""},
         {"PatientOrientation": ["", ""]},
+        *({"PatientOrientation": word} for word in ("CC", "MLO", "PA", "UNKNOWN")),
         {"PatientOrientation": ["R", "D"], "AnatomicalOrientationType": "QUADRUPED"},
         {"PatientOrientation": ["R", "F"], "ImageOrientationPatient": [1, 0, 0, 0, 0, -1]},
     ],

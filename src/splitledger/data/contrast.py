@@ -102,21 +102,39 @@ def require_fitting(values: NDArray[Any], window: Window, is_flat: bool, arithme
     if isinstance(window, tuple):
         require_within(values, window, is_flat)
         if arithmetic >= 4:
-            _require_same_unit(values, *window)
+            require_same_unit(values, window, is_flat)
     elif window is None and arithmetic < 4 and np.mean(values <= _FAT_HU) > _SHARE_BELOW_FAT:
         low, high = float(values.min()), float(values.max())
         raise needs_window(f"its values, from {low:g} to {high:g}, look like a CT scan's")
 
 
-def _require_same_unit(values: NDArray[Any], black: float, white: float) -> None:
-    """Refuses a raw scan for a window that was meant for normalised ones, as from 0 to 1."""
+def require_same_unit(values: NDArray[Any], window: tuple[float, float], is_flat: bool) -> None:
+    """Refuses a raw scan for a window of normalised ones, as from 0 to 1, and the other way round.
+
+    One slice may rightly be all but empty.
+    """
+    (black, white), low, high = window, float(values.min()), float(values.max())
+    if low == high:
+        return
     within = np.count_nonzero((black < values) & (values <= white))
-    if np.count_nonzero(values > white) > _OTHER_UNIT * within and values.min() < values.max():
-        raise BadInputError(
-            f"its pixels run from {values.min():g} to {values.max():g}, so `scans.window`, from "
-            f"{black:g} to {white:g}, shows them only in black and white. Scale the file as the "
-            "other scans are scaled, or correct the window."
-        )
+    if np.count_nonzero(values > white) > _OTHER_UNIT * within:
+        raise _other_unit(f"run from {low:g} to {high:g}", window, "only in black and white")
+    if not is_flat and _OTHER_UNIT * (high - low) < white - black:
+        raise _other_unit(f"run from {low:g} to {high:g}", window, "in nearly one shade")
+
+
+def require_storable(whole_range: tuple[float, float], window: tuple[float, float]) -> None:
+    """Refuses a file with too few bits to be anything but black in the window."""
+    (low, high), (black, white) = whole_range, window
+    if high < black + _FAINT * (white - black):
+        raise _other_unit(f"can run only from {low:g} to {high:g}", window, "in nearly one shade")
+
+
+def _other_unit(run: str, window: tuple[float, float], shown: str) -> BadInputError:
+    return BadInputError(
+        f"its pixels {run}, so `scans.window`, from {window[0]:g} to {window[1]:g}, shows them "
+        f"{shown}. Scale the file as the other scans are scaled, or correct the window."
+    )
 
 
 def needs_window(cause: str) -> BadInputError:

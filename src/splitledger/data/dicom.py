@@ -26,6 +26,7 @@ _PLACES_OF_FRAMES = "SliceVector", "SliceLocationVector", "GridFrameOffsetVector
 _GROUPS = (  # in which an enhanced file keeps what any other has at its top level
     *("PixelValueTransformationSequence", "FrameVOILUTSequence", "PixelMeasuresSequence"),
     *("PlanePositionSequence", "PlaneOrientationSequence", "PatientOrientationInFrameSequence"),
+    "RealWorldValueMappingSequence",
 )
 _SHARED, _PER_FRAME = "SharedFunctionalGroupsSequence", "PerFrameFunctionalGroupsSequence"
 

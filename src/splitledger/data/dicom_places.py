@@ -68,6 +68,8 @@ def _steps_by_letters(study: pydicom.Dataset) -> NDArray[Any] | None:
     given = [str(each or "").strip().upper() for each in np.ravel(study.get("PatientOrientation"))]
     if not any(given) or study.get("AnatomicalOrientationType") == "QUADRUPED":  # of other letters
         return None
+    if len(given) == 1 and _is_a_word(given[0]):
+        return None
     if len(given) == 2 and all(each and set(each) <= _TOWARDS.keys() for each in given):
         steps = np.array([_TOWARDS[each[0]] for each in reversed(given)])
         if np.cross(*steps).any():
@@ -77,6 +79,11 @@ def _steps_by_letters(study: pydicom.Dataset) -> NDArray[Any] | None:
         f"its PatientOrientation, {spelt}, does not name two directions such as L\\F, so the "
         "picture may be mirrored. Correct that tag, or empty it to take the picture as stored."
     )
+
+
+def _is_a_word(value: str) -> bool:
+    """Some archives put a view there, such as CC or MLO. But RF may be R\\F without its stroke."""
+    return value in ("PA", "AP") or (value.isalpha() and not set(value) <= _TOWARDS.keys())
 
 
 def sort_by_position(slices: list[pydicom.Dataset], must_be_even: bool) -> NDArray[Any] | None:

@@ -31,6 +31,8 @@ _OF_TRACERS = "PT", "NM"
 _KINDS_OF_TRACERS = "Positron Emission Tomography", "PET Image", "Nuclear Medicine"
 _OF_A_WINDOW = "WindowCenter", "WindowWidth", "VOILUTFunction", "VOILUTSequence"
 _AIR_TO_BONE_HU = -1000.0, 1000.0
+_GREY_UPTAKE = {"BQML": 10_000.0, "GML": 2.5}  # in Bq/ml and in SUV, alike for a usual dose of FDG
+_UNITS_OF_CODES = {"Bq/ml": "BQML", "g/ml{SUVbw}": "GML"}  # as an enhanced file names them
 _MOST_ABOVE_BONE = 0.01  # of the pixels of a CT that may have lost its intercept
 _SHAPE_OF = {"MONOCHROME1": "INVERSE", "MONOCHROME2": "IDENTITY"}
 
@@ -125,6 +127,8 @@ def shown(
     kind, bits = study.PhotometricInterpretation, study.BitsStored
     if kind == "PALETTE COLOR":
         values, bits = _coloured(values, study), 8
+    if arithmetic >= 4 and isinstance(window, tuple) and bits < 16:
+        contrast.require_storable(_whole_range(study) if values.ndim < 4 else (0, 2**bits), window)
     if values.ndim == 4:
         coloured = Picture.of(np.moveaxis(shades(values, bits, window), -1, 0))
         return coloured._replace(is_stretched=bits > 8 and not window)
@@ -137,7 +141,9 @@ def shown(
     is_stretched = grey is None and not window and modality_of(study) not in _OF_TRACERS
     if arithmetic >= 2:
         is_real = ~np.concatenate([padding(*each) for each in frames])
-        window = _checked(values, grey, is_real, study, window)
+        given, window = window, _checked(values, grey, is_real, study, window)
+        if arithmetic >= 4 and isinstance(given, tuple):
+            contrast.require_same_unit(values, given, is_flat=len(values) == 1)
     if grey is None:
         grey = windowed(values, window)
     picture = Picture.of((1 - grey if kind == "MONOCHROME1" else grey)[None])
@@ -169,7 +175,10 @@ def _unit_of(study: pydicom.Dataset) -> str:
 def _by_value(
     values: NDArray[Any], frames: Sequence[tuple[NDArray[Any], pydicom.Dataset]], window: Window
 ) -> Picture:
-    """A tracer's activity depends on its dose, so that no one window suits it. It is stretched."""
+    """Uptake has no upper end, so it nears white and never reaches it. Counts are stretched."""
+    greys = {_grey_uptake(study) for _, study in frames}
+    if not window and len(greys) == 1 and (grey := greys.pop()):
+        return Picture.of((1 - grey / (values.clip(0) + grey))[None])
     is_real = ~np.concatenate([padding(*each) for each in frames])
     real = values[is_real] if is_real.any() and not is_real.all() else values
     if not window and any(_is_ct(study) for _, study in frames):
@@ -177,9 +186,22 @@ def _by_value(
         window = _AIR_TO_BONE_HU
     if isinstance(window, tuple):
         contrast.require_within(real, window, is_flat=len(values) == 1)
+        if len(values) > 1:  # as one slice may show only air and bone
+            contrast.require_same_unit(real, window, is_flat=False)
     else:
         window = float(real.min()), float(real.max())
     return Picture.of(windowed(values, window)[None])
+
+
+def _grey_uptake(study: pydicom.Dataset) -> float | None:
+    """Returns None unless the header says that its rescaled values have a physical unit."""
+    unit = str(study.get("Units") or "").strip().upper() or _unit_of(study)
+    if codes := study.get("MeasurementUnitsCodeSequence"):  # of a mapping from the stored values
+        mapped = [study.get(f"RealWorldValue{each}") or 0 for each in ("Slope", "Intercept")]
+        rescale = study.get("RescaleSlope", 1), study.get("RescaleIntercept", 0)
+        if np.allclose(mapped, rescale, rtol=1e-3):  # which is written with fewer digits
+            unit = _UNITS_OF_CODES.get(str(codes[0].get("CodeValue")), unit)
+    return _GREY_UPTAKE.get(unit)
 
 
 def _require_hounsfield(values: NDArray[Any], studies: Sequence[pydicom.Dataset]) -> None:

@@ -51,6 +51,8 @@ def read(path: Path, window: Window, arithmetic: int, mends: bool) -> Picture:
     bits = 8 if deep is None else 16
     if arithmetic >= 2:
         contrast.require_fitting(values[..., :3], window, True, arithmetic)
+    if arithmetic >= 4 and isinstance(window, tuple) and deep is None:
+        contrast.require_storable((0, 255), window)
     shown = shades(values[..., :3], bits, window)
     if values.shape[-1] == 4:
         shown = shown * (values[..., 3:] / (2**bits - 1))

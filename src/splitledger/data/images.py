@@ -245,7 +245,11 @@ def _read_nifti(path: Path, shape: Shape, window: Window, arithmetic: int) -> Pi
             f"{shape[0]}. Remove the extra channels from the file, or ask for another "
             "`input_shape`."
         )
-    window, is_flat = window or nifti.whole_range(path, picture), picture.size[0] == 1
+    whole, is_flat = nifti.whole_range(path, picture), picture.size[0] == 1
+    # The range of a file that is blank or rescaled says nothing of its bits.
+    if arithmetic >= 4 and isinstance(window, tuple) and whole == (0, 255):
+        contrast.require_storable((0, 255), window)
+    window = window or whole
     if arithmetic >= 2:
         if is_flat:
             nifti.require_known_top(path)
