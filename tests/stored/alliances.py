@@ -52,7 +52,7 @@ class Alliance(contextlib.ExitStack):
             path.write_text(path.read_text().replace("0.0.0.0", host))
         self.take_free_ports()
         if self.asker.program == Asker(self.home).program:  # no earlier release knows that window
-            self._set("scans", window="own")
+            self.name_the_window()
 
     def take_free_ports(self) -> None:
         self._change_ports(dict(zip(map(str, _PORTS), self._ports, strict=True)))
@@ -97,8 +97,11 @@ class Alliance(contextlib.ExitStack):
 
     def allow_unprotected_labels(self) -> None:
         """Takes the changelog's steps for a job with `[start]` and unprotected labels."""
-        self._set("scans", window="own")
         self.set_policy(allow_unprotected_labels=True, has_backup=True)
+
+    def name_the_window(self) -> None:
+        """Takes the changelog's step for a new job on TIFF files. A stored job must need none."""
+        self._set("scans", window="own")
 
     def set_policy(self, **keys: object) -> None:
         self._set("policy", **keys)

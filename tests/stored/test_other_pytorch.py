@@ -55,6 +55,7 @@ def test_a_job_of_an_alliance_is_exported_and_continued(asker: Asker) -> None:
         assert asker.whole_model(third, "alliance/jobs/third", site) == exported
 
         alliance.allow_unprotected_labels()
+        alliance.name_the_window()
         alliance.submit("fourth", projects.job(*projects.FROZEN, '[start]\nrun = "third"'))
         alliance.until("fourth", "finished")
         assert_includes(asker.whole_model(fourth, "alliance/jobs/fourth", site), learned(exported))

@@ -64,6 +64,7 @@ def test_a_new_job_starts_from_the_end_of_the_chain(tmp_path: Path, release: str
         runs = [alliance.shown(name)["run"] for name in ("first", "second", "third")]
         wait_until(lambda: all(any(own.glob(f"{run}.model-*")) for run in runs))
         alliance.allow_unprotected_labels()
+        alliance.name_the_window()
         alliance.submit("fourth", projects.job(*projects.FROZEN, '[start]\nrun = "third"'))
         alliance.until("fourth", "finished")
 
