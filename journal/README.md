@@ -152,6 +152,7 @@ Other pages have [the targets that we missed](missed-targets.md), [how long the 
 | [Reading tables](reading-tables.md) | every spelling of a value or an ID, and a refusal where it is ambiguous | three words for no value |
 | [Checking pictures](pictures.md) | check the picture that a file gives | believing its header |
 | [Physical units](physical-units.md) | a fixed window for CT, and a named one where the unit is unknown | the header's window; guessing from the pixels |
+| [Checking the fixes](check-of-the-known-faults.md) | one curve for PET in a known unit | stretching each study |
 | [Three splits](three-splits.md) | a test split that no node reads | two sides, and a filter |
 | [Idle keys](idle-keys.md) | refusing a key that cannot act | a warning; writing the rate into the user's optimiser |
 | [Tasks](tasks.md) | one object, given with the network's code | a table in the job |
