@@ -106,6 +106,7 @@ class _Site:
     best_s: float = math.inf  # and likewise with a hitch
     granted_s: float = -math.inf  # when it last had a room here
     started_s: float = -math.inf  # and a credit
+    paced_s: float = -math.inf  # from when its next spacing counts
     ended_s: float = -math.inf
     cuts: int = 0  # how many of its passes in a row were cut short
     cut_after_s: float = 0.0  # the last time that it overstayed
@@ -146,7 +147,12 @@ class Timetable:
             self.waiting.remove(claim)
             site = self._sites[claim.hospital]
             site.granted_s = claim.granted_s = now_s
-            site.started_s = now_s if claim.is_step else site.started_s
+            if claim.is_step:
+                # What it has waited beyond its spacing is made up for, or each queue would slow it.
+                spacing_s, _ = self._spacing_s(claim.hospital, now)
+                site.started_s = now_s
+                site.paced_s = min(now_s, max(site.paced_s + spacing_s, now_s - spacing_s / 2))
+                site.paced_s = now_s if site.lag_s is None else site.paced_s
             # A timer that fires a little late must not cost the link any time.
             self._link_free_s = max(self._link_free_s, now_s - now.upload_s / 4) + now.upload_s
         self._short = due
@@ -192,8 +198,8 @@ class Timetable:
                 continue
             own = [step for step in steps if step.hospital == claim.hospital]
             spacing_s, weight = self._spacing_s(claim.hospital, now)
-            apart_s = max(spacing_s, HEADROOM * claim.crossing_s if own else 0.0)
-            if self._is_before(site.started_s + apart_s, now_s):
+            crossed_s = site.started_s + HEADROOM * claim.crossing_s if own else -math.inf
+            if self._is_before(max(site.paced_s + spacing_s, crossed_s), now_s):
                 continue
             if claim.crossing_s * sum(not step.is_uploaded for step in own) >= LONGEST_BACKLOG_S:
                 continue  # as its lease would run while it waits for its own link
