@@ -176,6 +176,15 @@ def test_grants_are_as_far_apart_as_an_upload_takes_at_the_server() -> None:
     assert server.starts("abcd", step_s=0.003, for_s=6).total() == pytest.approx(150, abs=1)
 
 
+def test_a_larger_sites_download_passes_a_smaller_ones_only_for_a_while() -> None:
+    server = Server()
+    server.has_left(b=100)
+    for now_s, site in (0, "b"), (0.05, "a"), (PLAN.step_s, "c"):
+        server.ask(site)
+        server.grant(now_s)
+    assert sites_of(sorted(server.budget.held, key=lambda claim: claim.rank)) == "abc"
+
+
 def test_a_thin_link_spaces_only_its_own_sites_grants() -> None:
     server = Server()
     server.ask_all("bb")

@@ -19,11 +19,13 @@ import pytest
 
 from splitledger.config.job import USUAL_BATCH_SIZE, Job
 from splitledger.protocol import planner
+from splitledger.protocol.budget import Claim
 from splitledger.protocol.homes import Load
 from splitledger.protocol.messages import Ask
+from splitledger.trunk.passes.admission import Granted
 from splitledger.trunk.server import TrunkServer
 from tests.signing import signing_by_hashes
-from tests.simulation.machines import Alliance
+from tests.simulation.machines import Alliance, FakeWorkers
 from tests.simulation.network import End, Wires
 from tests.simulation.shape import Shape
 from tests.simulation.world import World, wake
@@ -33,6 +35,7 @@ AT_A_SERVER_S = 1.2 * PAYLOAD_S
 ROUND_TRIP_S = 0.02
 COMPUTE_S = 0.004  # of each stage: the part that does not hide behind a link
 PIECES = 4
+STAGES = "begin_pass", "forward", "turn", "finish"  # the last is at both ends
 
 
 class Wire:
@@ -63,6 +66,7 @@ class Result(NamedTuple):
 
 def weigh_payloads(patch: pytest.MonkeyPatch, alliance: Alliance, is_ranked: bool) -> None:
     world, receive_payload = alliance.world, End.receive_payload
+    announced, claims = Granted.announced, dict[End, Claim]()
     wires = collections.defaultdict[tuple[str, bool], Wire](Wire)
 
     async def cross(end: End, hospital: str, server: str, is_up: bool) -> None:
@@ -71,8 +75,7 @@ def weigh_payloads(patch: pytest.MonkeyPatch, alliance: Alliance, is_ranked: boo
             wires[server, is_up],
             end.process.create_future(),
         )
-        saved = len(alliance.oracle.histories[hospital].saved_s)
-        rank = saved - alliance.shape.job.steps_of(hospital) if is_ranked and not is_up else 0
+        rank = claims.pop(end.other).rank if is_ranked and not is_up else 0
 
         def send(left: int) -> None:
             def sent() -> None:
@@ -96,14 +99,45 @@ def weigh_payloads(patch: pytest.MonkeyPatch, alliance: Alliance, is_ranked: boo
             await cross(end, end.process.name, end.peer, is_up=False)
         return await receive_payload(end, size, into)
 
+    async def announcing(granted: Granted, *given):
+        claims[granted.channel] = granted.claim
+        return await announced(granted, *given)
+
     def delay_s(_: Wires, source: str, target: str) -> float:
         return ROUND_TRIP_S / 2 if "hospital" in source + target else 0.0002
 
     spawn = Alliance.spawn  # whose clocks would be up to a quarter off
     patch.setattr(Alliance, "spawn", lambda self, name, host="", _=1: spawn(self, name, host))
+    patch.setattr(Granted, "announced", announcing)
     patch.setattr(Wires, "delay_s", delay_s)
     patch.setattr(End, "receive_payload", receiving)
     patch.setattr("tests.simulation.network._BULK_BYTES", 1 << 30)
+
+
+def share_cores(patch: pytest.MonkeyPatch, alliance: Alliance, cores: int) -> None:
+    """Puts all nodes on one machine, whose cores compute a step in about 200 ms."""
+    free, waiting, run = [cores], collections.deque[Callable[[], None]](), FakeWorkers.run
+
+    def hand_on() -> None:
+        while free[0] and waiting:
+            free[0] -= 1
+            waiting.popleft()()
+
+    async def running(workers: FakeWorkers, function, *args):
+        if function.__name__ in STAGES:
+            done = workers._process.create_future()
+
+            def end() -> None:
+                free[0] += 1
+                wake(done)
+                hand_on()
+
+            waiting.append(lambda: alliance.world.after(alliance.world.about(0.04), end))
+            hand_on()
+            await done
+        return await run(workers, function, *args)
+
+    patch.setattr(FakeWorkers, "run", running)
 
 
 def play(
@@ -113,26 +147,32 @@ def play(
     without: str = "",
     failing_s: float = 0.0,
     seed: int = 0,
+    cores: int = 0,
 ) -> Result:
     """Runs a `share` of the main job's steps, `without` its "homes" or its "timetable"."""
     steps = [share * (625 + 5000 * (n / (hospitals - 1)) ** 1.7) for n in range(hospitals)]
     job = Job(studies=tuple(USUAL_BATCH_SIZE * round(n) for n in steps), trunk_servers=servers)
     world = World(seed)
     world._grid_s = 0.0005
-    alliance = Alliance(world, Shape(job, 8, 0.0002, 0.001, COMPUTE_S, 0, 0, "hospital", {}))
+    alliance = Alliance(
+        world, Shape(job, 2 if cores else 8, 0.0002, 0.001, COMPUTE_S, 0, 0, "hospital", {})
+    )
     saved = alliance.oracle.replay.steps
     with pytest.MonkeyPatch.context() as patch, contextlib.ExitStack() as stack:
         stack.enter_context(signing_by_hashes())
         stack.callback(alliance.end)
-        weigh_payloads(patch, alliance, is_ranked="timetable" not in without)
-        if "timetable" not in without:
+        if cores:
+            share_cores(patch, alliance, cores)
+        else:
+            weigh_payloads(patch, alliance, is_ranked="timetable" not in without)
+        if "timetable" not in without and not cores:
             patch.setattr(TrunkServer, "_upload_s", lambda _: AT_A_SERVER_S)
         if "homes" in without:  # so each hospital stays where it happens to be
             pack = planner.pack
             alike = lambda loads, *rest: pack(dict.fromkeys(loads, Load(1)), *rest)  # noqa: E731
             patch.setattr(planner, "pack", alike)
         for machine in alliance.servers + alliance.hospitals:
-            machine.busy_share = 0.0  # as each has cores to spare
+            machine.busy_share = float(cores > 0)
             machine.start()
         world.run(lambda: bool(saved))
         began_s = world.now_s
@@ -169,5 +209,6 @@ if __name__ == "__main__":
     parser.add_argument("--share", type=float, default=0.05, help="of the main job's steps")
     parser.add_argument("--without", default="", help="homes, timetable, or both")
     parser.add_argument("--failing-s", type=float, default=0.0, help="between two servers' losses")
+    parser.add_argument("--cores", type=int, default=0, help="of one machine, in place of links")
     parser.add_argument("--seed", type=int, default=0)
     print(play(**vars(parser.parse_args())))

@@ -142,7 +142,11 @@ class Servers:
         steps = SLOW_STRIPED_STEPS if is_striped else SLOW_STEPS
         self._were_slow[server].append(were_slow)
         recent = list(self._were_slow[server])[-steps:]
-        is_slow = any(sum(direction) == steps for direction in zip(*recent, strict=True))
+        # An upload has its server's link to itself, but a download may only be letting others pass.
+        is_slow = sum(up for up, _ in recent) == steps
+        is_slow |= (
+            sum(down for _, down in self._were_slow[server]) == self._were_slow[server].maxlen
+        )
         is_due = now_s() - max(self._left_s.values(), default=-math.inf) > AVOID_S
         if is_slow and is_due and len(self._quick(self._trusted())) > 1:
             slowest = max(self._were_slow, key=self._share_of_slow_payloads)

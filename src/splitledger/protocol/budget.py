@@ -81,6 +81,7 @@ class Claim:
     crossing_s: float = 0.0  # that a payload takes on the hospital's own link
     asked_s: float = 0.0
     granted_s: float = 0.0
+    rank: float = 0.0  # of its download on the server's link. The lowest goes first.
     awaited_since_s: float | None = None  # while it is the hospital's turn
     awaited_s: float = 0.0  # in the hospital's earlier turns
     is_uploaded: bool = False

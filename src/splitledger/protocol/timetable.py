@@ -11,7 +11,8 @@ its own timetable, from its copy of the log and the coordinator's last `Plan` (`
    steps left, and the site that has waited the most spacings goes first. It waits out its spacing
    even if the server is idle, or it would finish early, with a bottom that fits an old trunk.
 3. **One upload at a time.** Grants are as far apart as an upload takes on the server's link, and a
-   site's own grants as far apart as it takes on that site's link.
+   site's own grants as far apart as it takes on that site's link. Downloads go in the order of
+   their grants, but that of a site with more left may pass another's.
 4. **Slow sites make way.** A pass's *lag* is the time for which the server waits for its hospital.
    A site is *slow* if it lags far longer than the quickest site that is here. The slow sites have
    half of the memory. Beyond that, a pass that lags so loses its room if a quick site needs it.
@@ -144,18 +145,23 @@ class Timetable:
                 break
             if self._is_slow(claim) and not self._fit_their_half(self._held_by_the_slow()):
                 self._tried_s = now_s
-            self.waiting.remove(claim)
-            site = self._sites[claim.hospital]
-            site.granted_s = claim.granted_s = now_s
-            if claim.is_step:
-                # What it has waited beyond its spacing is made up for, or each queue would slow it.
-                spacing_s, _ = self._spacing_s(claim.hospital, now)
-                site.started_s = now_s
-                site.paced_s = min(now_s, max(site.paced_s + spacing_s, now_s - spacing_s / 2))
-                site.paced_s = now_s if site.lag_s is None else site.paced_s
-            # A timer that fires a little late must not cost the link any time.
-            self._link_free_s = max(self._link_free_s, now_s - now.upload_s / 4) + now.upload_s
+            self._note_start(claim, now, now_s)
         self._short = due
+
+    def _note_start(self, claim: Claim, now: Situation, now_s: float) -> None:
+        self.waiting.remove(claim)
+        site = self._sites[claim.hospital]
+        site.granted_s = claim.granted_s = now_s
+        spacing_s, weight = self._spacing_s(claim.hospital, now) if claim.is_step else (0, 0)
+        # A larger site's download passes this one only for a while, or it could wait for ever.
+        claim.rank = now_s + now.plan.step_s * max(0, 1 - weight) / 2
+        if claim.is_step:
+            # What it has waited beyond its spacing is made up for, or each queue would slow it.
+            site.started_s = now_s
+            site.paced_s = min(now_s, max(site.paced_s + spacing_s, now_s - spacing_s / 2))
+            site.paced_s = now_s if site.lag_s is None else site.paced_s
+        # A timer that fires a little late must not cost the link any time.
+        self._link_free_s = max(self._link_free_s, now_s - now.upload_s / 4) + now.upload_s
 
     def note_end(self, claim: Claim, is_whole: bool, now_s: float) -> float:
         """Returns how long the pass has lagged, or is thought to have needed."""
