@@ -29,7 +29,7 @@ from torch import Tensor, nn
 
 from splitledger.errors import is_passing
 from splitledger.learning.losses import Loss
-from splitledger.learning.tensors import pull_back
+from splitledger.learning.tensors import slope_of
 
 STANDARD_ERRORS = 2.0  # a slope within so many of zero is put down to chance entirely
 _FIRST_STRIDE, _LAST_STRIDE = 0.25, 2**-9
@@ -150,7 +150,7 @@ def _losses(
         own = offsets.repeat(len(logits), 1).requires_grad_()
         mean = loss(shifted(logits, tied(own)), labels.clone())  # a loss may write to its labels
         known = int((~labels.isnan()).sum())  # a batch's loss is a mean over its known labels
-        slope = pull_back([(mean, torch.ones(()))], {"offsets": own})["offsets"]
+        slope = slope_of(mean, own)
         totals.append(known * mean.item() if known else 0.0)
         slopes.append(known * slope.double() if known else torch.zeros(own.shape).double())
     return math.fsum(totals) if all(map(math.isfinite, totals)) else math.nan, torch.cat(slopes)

@@ -106,6 +106,13 @@ def pull_back(outputs: list[tuple[Tensor, Tensor]], inputs: Tensors) -> Tensors:
     return {name: _marked(each, inputs[name]) for name, each in zip(inputs, found, strict=True)}
 
 
+def slope_of(loss: Tensor, given: Tensor) -> Tensor:
+    """As `pull_back` with a gradient of 1, but quicker, which counts if the loss is small."""
+    if not loss.requires_grad:
+        return _marked(None, given)
+    return _marked(torch.autograd.grad(loss, given, allow_unused=True)[0], given)
+
+
 def is_missing(gradient: Tensor) -> bool:
     """Whether it stands for no gradient at all, which is not the same as one of zero."""
     values = gradient.detach().resolve_neg()  # as one that has come through `conj` may need
