@@ -74,6 +74,8 @@ Other pages have [the targets that we missed](missed-targets.md), [how long the 
 | [A newer OpenSSL](openssl.md) | conda-forge's, in the virtual environment | requiring a newer system |
 | [The chains](chains.md) | one kernel with portable bits at any width | oneDNN's native kernels at the hospitals |
 | [The control plane](control-plane.md) | rations that gather only under load | uvloop; a coordinator that passes the log on |
+| [Pacing commits](pacing-commits.md) | every 4 ms while cores are idle, and by the steps' length once they are full | a constant time; asking the scheduler |
+| [The ends of a job](ends-of-a-job.md) | final scores make way for settling | holding the first step; one backward pass for a fit |
 | [A step's processor time](processor-time.md) | all those changes, timed together | the same job on 0.2.0 |
 | [Gradients](gradients.md) | chunks, teams of three, and awaited forks | two copies; direct writes for every copy |
 | [Busy cores](busy-cores.md) | settings chosen from the network and the machines | fixed defaults |

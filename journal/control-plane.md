@@ -8,6 +8,8 @@ with no fault.
 none of them, so nothing waits while few steps run. Under load, each happens at a steady rate, for many steps together. No entry, fact or
 rule has changed, and Spin's model already let a `Seal` be proposed out of turn.
 
+[The pace of the writes](pacing-commits.md) has since been changed.
+
 **The targets of 20 ms and of 1,500 steps a second are missed, and so is that of 10 ms from the vote to the news.**
 
 Unless a table says otherwise, each figure is from one run on 32 cores of a virtual Zen 3, which lacks AVX-512. The branch
