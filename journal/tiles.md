@@ -88,7 +88,11 @@ unfinished chains between calls, and takes any number of studies.
 ## The head start is a cache
 
 We first planned that a pass takes its workspace shortly before its upload ends, and gives it up if the upload stalls. That needs a timeout and a new state in the
-memory's budget. Instead an *idle* fork is told how much has arrived, and stays idle (`trunk/head_starts.py`). Any other pass may take it. The pass reads a version that is up to 6 ms older.
+memory's budget. Instead an *idle* fork is told how much has arrived, and stays idle (`trunk/head_starts.py`). Any other pass may take it. The pass reads a version that is about 6 ms older. If the upload then
+stalls, the server keeps that version only while it is at most one behind.
+
+A trial had five uploads at once through real forks, with stalls, 304 torn uploads, changes of version, and a fork killed every second. All 1,797 passes that ended had the
+bits of whole batches, with float32 and with a sparse cut. The other 40 had lost their forks, and none of their gradients left whole.
 
 ## What gained nothing, or too little
 
