@@ -57,3 +57,31 @@ These were only thought through:
 | Virtual time, as in fair queueing, in place of time waited | Slow sites that return together have the oldest tags, and would run back to back while the quick site waits. |
 | Holding a site to the job's *progress*, and not to a spacing | [Tried before](pace.md): everybody then waits for a site that is behind. |
 | Servers that send a step to the home, with no homes in the news | A hospital with several homes would not learn when the set changes. |
+
+## On links of finite speed
+
+`python -m tests.simulation.links` plays a twentieth of the main job in the simulator: 40 hospitals, 16 servers, links of 4.6 Gbit/s and 20 ms. The payloads alone
+would take 12.1 s on the 15 servers that run steps. Each row is one seed. The model loses no packet, which flatters senders that crowd one another, and it is told its
+links' speed. **The product is not told yet:** `TrunkServer._upload_s` returns 0 until the transport measures a server's link, and the transport does not yet
+use `Claim.rank`. So the product is the row "homes alone".
+
+| rules | the job, and as a multiple of its bytes' time | the largest hospital's step | longest gap | steps that changed server |
+|---|---|---|---|---|
+| the coordinator's scheduler | 20.1 s, 1.67 | 284 ms | 0.7 s | 3,032 |
+| **homes alone** | **14.8 s, 1.23** | 184 ms | 0.7 s | 68 |
+| homes, with grants spaced and downloads ranked | 15.0 s, 1.24 | 187 ms | 0.6 s | 80 |
+
+So in this model the homes give the whole gain, and the timetable none. That contradicts a prototype on real TCP, where the timetable took a crowded step from 315 to 189 ms.
+Sharing a link costs nothing here, and packed homes leave a server's link nearly full, so that little is left to order. Only real links can settle it.
+
+These runs were made on the way, each with the code of its moment:
+
+| run | the job | longest gap | what it taught |
+|---|---|---|---|
+| Downloads strictly by steps left | 14.0 s | **5.0 s** | On a full link the smallest site's download never goes. A larger site's now passes it for half a step at most. |
+| A hospital leaves its home after 6 slow payloads | 18.1 to 18.5 s | | It took its neighbours for a slow path, and spoilt the packing for a minute. Striped payloads need 32, which the scene now uses. Downloads always do, and on one machine none counts. |
+| Spacings count from a site's last start | 14.6 s, against 14.0 s | | Each wait in a queue was lost for good. Up to half a spacing is now made up. |
+| Homes by the number of hospitals, not their steps | 23.0 s, against 18.5 s | | Both with the fault of the second row. |
+
+With `--cores 32 --share 0.04`, all nodes share one machine's cores, and each server has 2 credits. The computing alone takes 24.9 s. The job took 26.2 s, against 26.5 s with the
+coordinator's scheduler. The first hospital finished at 94% of the job, against 96%, and the longest gap was 1.7 s, against 1.3 s.

@@ -18,6 +18,7 @@ from typing import NamedTuple
 import pytest
 
 from splitledger.config.job import USUAL_BATCH_SIZE, Job
+from splitledger.hospital import servers as choosing
 from splitledger.protocol import planner
 from splitledger.protocol.budget import Claim
 from splitledger.protocol.homes import Load
@@ -111,6 +112,7 @@ def weigh_payloads(patch: pytest.MonkeyPatch, alliance: Alliance, is_ranked: boo
     patch.setattr(Granted, "announced", announcing)
     patch.setattr(Wires, "delay_s", delay_s)
     patch.setattr(End, "receive_payload", receiving)
+    patch.setattr(choosing, "SLOW_STEPS", choosing.SLOW_STRIPED_STEPS)  # as with real payloads
     patch.setattr("tests.simulation.network._BULK_BYTES", 1 << 30)
 
 

@@ -137,7 +137,10 @@ class Timetable:
         """Hands out workspaces and rooms. `to_reclaim` goes by what this has found."""
         budget, self.next_s = self._budget, math.inf
         self._find_the_slow(now.plan, now_s)
-        is_late = self._lateness(self._patience_s(now.plan, now_s), now_s)
+        # For so long a pass may keep a workspace. A wrong guess costs a forward pass, and no step.
+        patience_s = min(late_s(now.plan), timing().reclaim_s)
+        patience_s /= 1 + self._surprises(now.plan, now_s)
+        is_late = self._lateness(max(budget.computing_s, patience_s), now_s)
         budget.grant_workspaces(is_late)
         while due := self._due(now, now_s):
             claim = next((each for each in due if self._may_hold(each, now_s)), None)
@@ -285,19 +288,16 @@ class Timetable:
         own_s = plan.lag_s if site.lag_s is None else site.lag_s
         return own_s if now_s - site.ended_s < PLANNED_S else plan.lags_s.get(hospital, own_s)
 
-    def _patience_s(self, plan: Plan, now_s: float) -> float:
-        """The lag for which a pass may keep a workspace. A wrong guess costs a forward pass.
-
-        Where sites have just turned late, others may have, and waiting for each would add up.
-        """
-        patience_s = min(late_s(plan), timing().reclaim_s)
-        surprises = {
-            claim.hospital
-            for claim in self._budget.held
-            if (self._sites[claim.hospital].lag_s or 0) < late_s(plan) <= claim.lag_s(now_s)
-            and now_s - claim.granted_s < 2 * self._longest_s
-        }
-        return max(self._budget.computing_s, patience_s / (1 + len(surprises)))
+    def _surprises(self, plan: Plan, now_s: float) -> int:
+        """Counts the sites that have just turned late. Others may have, and waits would add up."""
+        return len(
+            {
+                claim.hospital
+                for claim in self._budget.held
+                if (self._sites[claim.hospital].lag_s or 0) < late_s(plan) <= claim.lag_s(now_s)
+                and now_s - claim.granted_s < 2 * self._longest_s
+            }
+        )
 
     def _lateness(self, from_s: float, now_s: float) -> Callable[[Claim], bool]:
         """Returns a test of whether a pass is late, or is expected to be."""

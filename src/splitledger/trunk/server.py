@@ -439,7 +439,10 @@ class TrunkServer(Keeper):
         return Situation(self._state, plan, credits, share, len(unlogged_s), self._upload_s())
 
     def _upload_s(self) -> float:
-        """Returns for how long one step's activations fill this server's inbound link."""
+        """Returns for how long one step's activations fill this server's inbound link.
+
+        That is 0 as long as the transport does not measure the link: see journal/one-credit.md.
+        """
         return 0.0
 
     def _in_flight_of(self, hospital: str) -> int:
