@@ -25,12 +25,13 @@ Their tests are in `tests/scans/test_physical_units.py` and `test_places.py`, an
   own class, is named in a warning. So are a head's missing tensors, and further outputs in a tuple, list or dictionary, or only in training.
 - **Keys:** in 14 more jobs with own optimisers, Adam, SGD or pretrained weights, the key changed the weights or was refused, but for `patience` in a job of one epoch.
 - **Splits,** in 29 tables: leaks behind filters and padded IDs, and repeated rows with another index or path, were refused. Ten columns of subgroups kept their values apart.
+- **`evaluate MODEL`** asked for a split in eight more tables with rows marked for training, and `--out` kept the first cohort's results from two others.
 
 ## What is left
 
 - PET in counts, or whose header names no unit, is still stretched.
 - A new scan of 16 bits that is only too dark or too bright for a range that the site's files shared is not noticed.
 - CT whose `RescaleType` is `US` asks for a window, even if its values are in HU.
-- A column of 1 and 0 under the heading `test`, `is_train` or `is_valid` is not read as a split, as in 0.4.0. Its rows are divided by the draw.
+- A column of 1 and 0 under the heading `test`, `is_train` or `is_valid` is not read as a split, as in 0.4.0. Its rows are divided by the draw, and `evaluate MODEL` scores them all.
 - A finding that is present in all of fewer than 20 studies, with no unknown label, gets only a warning.
-- The size of a sparse message was checked only by reading. `[start]` with an unlabelled finding, old GroupNorm, `evaluate MODEL` and `--out` were not tried with other inputs.
+- The size of a sparse message was checked only by reading. `[start]` with an unlabelled finding and old GroupNorm were not tried with other inputs.
