@@ -179,7 +179,7 @@ def test_seeds_with_several_jobs_in_one_ledger_keep_the_promises() -> None:
 
 
 def test_seeds_whose_servers_open_and_close_the_jobs_keep_the_promises() -> None:
-    results = list(map(simulate, LIFE_SEEDS[:15]))
+    results = list(map(simulate, LIFE_SEEDS[:30]))
     assert {result.seed: result.failure for result in results if result.failure} == {}
     ends = "finished", "failed", "been cancelled", "given way", "lost its sites"
     assert [end for end in ends if not any(f"a job has {end}" in e.seen for e in results)] == []
