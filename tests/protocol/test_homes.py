@@ -3,9 +3,10 @@
 import collections
 
 import pytest
+from msgspec.structs import replace
 
 from splitledger.config.job import Job
-from splitledger.config.timing import HEARTBEAT_S
+from splitledger.config.timing import HEARTBEAT_S, PLANNED_S
 from splitledger.protocol.homes import Homes, Load, pack
 from splitledger.protocol.messages import Lag, Plan, Work
 from splitledger.protocol.planner import Planner
@@ -55,6 +56,7 @@ class Coordinator:
         self.able, self.work = [*self.job.servers], Work(credits=8, running=1)
         self.lags_s = dict.fromkeys(self.job.hospitals, 0.1)
         self.own_s = collections.defaultdict[str, float](lambda: 0.1)
+        self.crossing_s, self.credits = collections.defaultdict[str, float](float), dict[str, int]()
 
     def plan_after(self, for_s: float) -> Plan:
         """Each site that has a lag ends a step at each of its homes between two heartbeats."""
@@ -66,7 +68,9 @@ class Coordinator:
                     for name, lag_s in self.lags_s.items()
                     if server in self.planner.plan.homes.get(name, ())
                 ]
-                work = Work(self.work.credits, 1, self.work.has_one_room, lags)
+                lags = [replace(lag, crossing_s=self.crossing_s[lag.hospital]) for lag in lags]
+                work = Work(self.credits.get(server, self.work.credits), 1, lags=lags)
+                work = replace(work, has_one_room=self.work.has_one_room)
                 self.planner.note(server, work, self.now_s)
             self.planner.make(self.state, self.able, [], self.now_s)
         return self.planner.plan
@@ -81,11 +85,18 @@ def test_a_hospital_has_several_homes_only_if_one_will_not_do(credits, has_long_
     assert len(coordinator.plan_after(2).homes["hospital-0"]) == homes
 
 
-def test_a_server_that_has_failed_or_offers_nothing_is_nobodys_home() -> None:
+def test_a_server_that_has_failed_is_nobodys_home() -> None:
     coordinator = Coordinator(1000, 1000, 1000)
     assert len({server for [server] in coordinator.plan_after(2).homes.values()}) == 3
     coordinator.able.remove("trunk-1")
     assert ["trunk-1"] not in coordinator.plan_after(HEARTBEAT_S).homes.values()
+
+
+def test_nor_is_a_server_that_offers_nothing() -> None:
+    coordinator = Coordinator(1000, 1000, 1000)
+    assert ["trunk-1"] in coordinator.plan_after(2).homes.values()
+    coordinator.credits["trunk-1"] = 0
+    assert ["trunk-1"] not in coordinator.plan_after(PLANNED_S).homes.values()
 
 
 def test_a_slow_server_loses_its_hospitals() -> None:
@@ -111,6 +122,31 @@ def test_the_largest_site_can_quicken_the_pace_but_not_slow_it(lag_s: float, cyc
     coordinator = Coordinator(1000, 1000, 1000, 2000)
     coordinator.lags_s["hospital-3"] = lag_s
     assert coordinator.plan_after(3).cycle_s == pytest.approx(cycle_s)
+
+
+@pytest.mark.parametrize("others_s", [0.1, 2.0], ids=["quick", "slow"])
+def test_nor_can_it_by_what_it_says_of_its_link(others_s: float) -> None:
+    coordinator = Coordinator(1000, 1000, 2000)
+    coordinator.lags_s |= dict.fromkeys(["hospital-0", "hospital-1"], others_s)
+    coordinator.crossing_s["hospital-2"] = 1000.0
+    assert coordinator.plan_after(3).cycle_s < others_s + 0.1
+
+
+def test_nobody_waits_for_a_few_that_trail() -> None:
+    coordinator = Coordinator(*[1000] * 23)
+    for name in coordinator.job.hospitals:
+        coordinator.state.accounts[name].batches.below = 500
+    for name in (trailing := coordinator.job.hospitals[:3]):
+        coordinator.state.accounts[name].batches.below = 100
+    assert coordinator.plan_after(2).median not in ("", *trailing)
+
+
+def test_a_site_has_one_voice_in_what_is_usual_however_many_steps_it_runs() -> None:
+    coordinator = Coordinator(1000, 1000)
+    coordinator.plan_after(2)
+    lags = [Lag("hospital-1", 0.1, True, True, 9.0, 9.0)] * 100
+    coordinator.planner.note("trunk-0", Work(8, 1, lags=lags), coordinator.now_s)
+    assert coordinator.plan_after(HEARTBEAT_S).step_s == pytest.approx(0.2)
 
 
 def test_many_slow_sites_do_not_say_what_is_usual() -> None:

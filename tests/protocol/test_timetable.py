@@ -119,6 +119,23 @@ def test_no_site_runs_more_than_in_flight() -> None:
     assert server.budget.held == asked[:IN_FLIGHT]
 
 
+def test_one_site_cannot_fill_the_credits_against_another() -> None:
+    server = Server(credits=2)
+    server.has_left(b=100)
+    server.ask_all("aaaaaaaab")
+    assert "b" in server.grant(0)
+
+
+@pytest.mark.parametrize("others", ["", "b"])
+def test_a_silent_site_may_be_heard_again_in_the_middle_of_a_look(others: str) -> None:
+    """A channel reads its socket whenever it is asked how long it has been silent."""
+    server, silences_s = Server(), [timing().reclaim_s]
+    server.ask("a").silent_s = lambda: silences_s.pop() if silences_s else 0.0
+    server.ask_all(others)
+    server.grant(0)
+    assert sorted(server.grant(0.1)) == ["a", *others]
+
+
 @pytest.mark.parametrize(
     ("change", "credits"),
     [
@@ -153,6 +170,29 @@ def test_a_site_that_keeps_up_with_the_largest_never_waits() -> None:
     server.has_left(c=500)
     server.ask_all("bbcc")
     assert sorted(server.grant(0)) == [*"bbc"] and server.timetable.next_s == pytest.approx(0.18)
+
+
+@pytest.mark.parametrize(("left", "holders"), [(500, "b"), (980, "bb")], ids=["large", "small"])
+def test_only_a_large_lead_is_a_reason_to_wait(left: int, holders: str) -> None:
+    server = Server()
+    server.has_left(b=left)
+    server.ask_all("bb")
+    assert [server.grant(at_s) for at_s in (0, PLAN.cycle_s)] == ["b", holders]
+
+
+@pytest.mark.parametrize(
+    ("total", "waited_s", "first"), [(100, 1.4, "a"), (100, 1.6, "c"), (5, 2.1, "a")]
+)
+def test_a_late_site_goes_first_unless_it_is_very_small(total, waited_s: float, first: str) -> None:
+    server = Server(credits=10, plan=replace(PLAN, step_s=0.3))
+    server.now.state.accounts[SITES["c"]].batches.total = total
+    for at_s, site in (10 - waited_s, "c"), (9.5, "a"):
+        claim = server.ask(site)
+        server.grant(at_s)
+        server.end(claim, at_s)
+    server.budget.held += [Claim(SITES["b"], 40, lambda: 0.0, 10) for _ in range(9)]
+    server.ask_all("ac")
+    assert server.grant(10) == 9 * "b" + first
 
 
 def test_nobody_waits_for_long() -> None:
@@ -335,6 +375,17 @@ def test_slow_sites_have_half_of_the_memory_beside_a_quick_one(passes: int, held
     server.ask_all("qaaaabbbb")
     server.timetable._tried_s = 0  # so that no slow site is tried beyond their half
     assert len(server.grant(0)) == 1 + held
+
+
+def test_a_slow_site_that_gave_up_waiting_keeps_its_turn() -> None:
+    """A pass can outlast the others' patience, so its site's next one may have waited longest."""
+    server = Server(passes=1, slow="ab")
+    first = server.ask("a")
+    server.grant(1)
+    server.timetable.waiting.remove(server.ask("b"))
+    server.ask_all("ab")
+    server.end(first, 16)
+    assert server.grant(16) == "b"
 
 
 def test_passes_that_turn_slow_make_way_youngest_first_but_for_their_half() -> None:

@@ -128,11 +128,13 @@ class Planner:
         quick = {name: site for name, site in here.items() if (site.lag_s or 0) < self._longest_s}
         if timed := {name: site for name, site in quick.items() if site.passes}:
             self.is_timed = True
+            # The slow sites keep this pace too, so a lone quick one cannot name any that it likes.
+            longest_cycle_s = ALIKE * _median(self._cycle_s(n) for n in here if here[n].passes)
             plan = replace(
                 plan,
                 step_s=_median(site.usual(lambda lag: lag.held_s) for site in timed.values()),
                 lag_s=_median(site.usual(lambda lag: lag.for_s) for site in timed.values()),
-                cycle_s=_median(map(self._cycle_s, timed)),
+                cycle_s=min(_median(map(self._cycle_s, timed)), longest_cycle_s),
             )
         overdue_s = OVERDUE_TIMES * plan.step_s
         pacing = [name for name, site in quick.items() if (site.lag_s or 0) < overdue_s] or [*here]

@@ -190,7 +190,8 @@ class Timetable:
         """Returns the claims that need only memory, in the order of their turns."""
         firsts: dict[tuple[str, bool], Claim] = {}
         for claim in self.waiting:
-            if not claim.is_silent:
+            # A site may have been heard since `_find_the_slow`. It then waits for the next look.
+            if claim.hospital in self._lags_s and not claim.is_silent:
                 firsts.setdefault((claim.hospital, claim.is_step), claim)
         if not firsts or self._is_before(self._link_free_s, now_s):
             return []

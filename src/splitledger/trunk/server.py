@@ -145,7 +145,7 @@ class TrunkServer(Keeper):
             self._budget, job.in_flight, job.usual_lease_s, self._situation, self._is_misplaced
         )
         self._shares = shares = Shares(job.in_flight)
-        proposals = Proposals(archive, reader, attachment.hand_in, self._tasks)
+        self._proposals = proposals = Proposals(archive, reader, attachment.hand_in, self._tasks)
         self._statistics = Statistics(state, replicas)
         # Stripes never take the room that a budget has for its first two passes.
         striped_bytes = pass_bytes + messages.MOST_STRIPES * ports.stripe_bytes
@@ -430,7 +430,7 @@ class TrunkServer(Keeper):
         return offer(own, self._job.lease_s or LONGEST_LEASE_S, state.staleness_steps)
 
     def _situation(self) -> Situation:
-        plan, name, unlogged_s = self._peers.plan, self._name, self._attachment.unlogged_s()
+        plan, name, unlogged_s = self._peers.plan, self._name, self._proposals.unlogged_s()
         # While the ledger is backed up, further steps would only outlive their leases in its queue.
         longest_s = min(ANSWER_S, self._job.usual_lease_s / 4)
         is_held = max(unlogged_s, default=0) > longest_s or self._peers.is_slow(name)

@@ -23,7 +23,6 @@ from splitledger.errors import FatalError
 from splitledger.protocol.entries import Save, Seal
 from splitledger.protocol.messages import Attach, Delays, Health, Heartbeat, Message, Report, Work
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError
-from splitledger.protocol.steps import StepId
 from splitledger.trunk.coordination.attendance import Attendance
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.comparing import OtherLogError
@@ -52,7 +51,6 @@ class Attachment:
         self._in_touch_until_s = self._led_s = -math.inf
         self.beat_s = self.fit_s = -math.inf  # when the last heartbeat came, and the last fit one
         self._entries: dict[Save | Seal, None] = {}
-        self._saves_s: dict[StepId, float] = {}  # when each was first handed in
         self._to_read: tuple[Heartbeat, float] | None = None  # one that was ahead of us, and when
         self._delays_due_s = -math.inf
         self._has_compared = False  # its log with a coordinator's, since it was last out of touch
@@ -79,19 +77,9 @@ class Attachment:
         is_heard = self._has_compared and now_s() < self._in_touch_until_s
         return self._reader.ready and not lags and is_heard
 
-    def unlogged_s(self) -> list[float]:
-        """Returns for how long each of this server's `Save`s has waited for the ledger."""
-        state = self._archive.state
-        for step in list(self._saves_s):
-            if state.is_over(step) or step.sequence in state.accounts[step.hospital].prepared:
-                del self._saves_s[step]
-        return [now_s() - since_s for since_s in self._saves_s.values()]
-
     def hand_in(self, entry: Save | Seal) -> None:
         """For the next group commit. It may be lost on the way, or land at any later time."""
         self._entries[entry] = None
-        if isinstance(entry, Save):
-            self._saves_s.setdefault(entry.step.id, now_s())
         self.report_soon()
 
     def expect_a_call(self) -> None:

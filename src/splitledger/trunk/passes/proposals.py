@@ -34,10 +34,20 @@ class Proposals:
     def __post_init__(self) -> None:
         self._open: dict[StepId, Submission] = {}
         self._day_ahead_s: dict[StepId, float] = {}  # at the grant
+        self._saves_s: dict[StepId, float] = {}  # since when each `Save` is being proposed
 
     @property
     def has_open(self) -> bool:
         return bool(self._open)
+
+    def unlogged_s(self) -> list[float]:
+        """Returns for how long each `Save` that could still count has waited for the ledger."""
+        state = self._log.state
+        return [
+            now_s() - since_s
+            for step, since_s in self._saves_s.items()
+            if not (state.is_over(step) or state.prepared(step))
+        ]
 
     def require_untried(self, step: Step) -> None:
         """An ID is for one attempt."""
@@ -65,8 +75,10 @@ class Proposals:
             slept_s = max(0.0, day_ahead_s() - self._day_ahead_s[save.step.id])
             return lease.verdict(save, self._log.state, now_s() + slept_s)
 
+        self._saves_s[save.step.id] = now_s()
         while not (verdict := judge()):
             await self._commit(save, judge)
+        del self._saves_s[save.step.id]  # as a `Refuse` may wait for ever for an earlier step
         await self._decide(save.step.id, verdict)
 
     async def _decide(self, step: StepId, verdict: Seal | Refuse) -> None:
