@@ -59,12 +59,19 @@ def test_a_job_keeps_its_turn_unless_its_hospital_is_absent(lonely: Lonelies, wh
 def lifecycle_of(queue: Alliance, monkeypatch: pytest.MonkeyPatch) -> lifecycle.JobLifecycle:
     monkeypatch.setattr(lifecycle.JobLifecycle, "_in_line", lambda _: queue.in_line)
     copy = mock.Mock(queue=queue, job=queue.by_run.get)
-    return lifecycle.JobLifecycle(copy, mock.MagicMock(), mock.MagicMock(), mock.Mock(saved={}))
+    follower = mock.Mock(saved={}, is_held_up_by=lambda _: False)
+    return lifecycle.JobLifecycle(copy, follower, mock.MagicMock(), mock.Mock(called_s={}))
 
 
-def decided(queue: Alliance, job: Queued, status: object = None, **more: object) -> Decision:
-    look = Look(now_s=0, server="trunk-0", queue=queue, job=job, status=status, **more)
+def decided(queue: Alliance, job: Queued, status: object) -> Decision:
+    look = Look(now_s=0, server="trunk-0", queue=queue, job=job, status=status)
     return decide(look, Memory())
+
+
+def close_by(own: lifecycle.JobLifecycle, run: str) -> Close | None:
+    """While the job's process does not answer."""
+    with mock.patch.object(lifecycle, "now_s", lambda: 0):
+        return decide(own._look(run, None), Memory()).close
 
 
 def lined_up(**sites: str) -> Alliance:
@@ -91,7 +98,8 @@ def test_a_job_makes_way_for_an_earlier_one_that_was_slow_to_say_what_it_needs(
 ) -> None:
     own = lifecycle_of(queue := lined_up(large="a", other="b"), monkeypatch)
     say(queue, ("trunk-0", Open(run := own._next_job().run, 2, 1)))
-    close = decided(queue, queue.by_run[run], most_jobs={queue.open[0].run: 1}).close
+    own._most_jobs[queue.open[0].run] = 1
+    close = close_by(own, run)
     assert all(say(queue, ("trunk-0", close))) and not queue.by_run[run].runs_alone
     assert queue.ready and not lifecycle_of(queue, monkeypatch)._next_job()  # at any other server
 
@@ -129,7 +137,7 @@ def test_a_job_that_stores_nothing_while_another_fills_the_ledger_waits_until_it
     follower = QueueFollower(
         "trunk-0", copy, mock.Mock(read=Bookmark), mock.Mock(), mock.Mock(), Waits()
     )
-    own = lifecycle.JobLifecycle(copy, follower, mock.Mock(), mock.Mock())
+    own = lifecycle.JobLifecycle(copy, follower, mock.Mock(called_s={}), mock.Mock(called_s={}))
     follower._take(2 * MOST_HELD, [b""])  # as after a restart, when it has heard from neither job
     assert not any(map(follower.is_held_up_by, queue.open))
 
@@ -137,7 +145,7 @@ def test_a_job_that_stores_nothing_while_another_fills_the_ledger_waits_until_it
     follower._take(follower.position, [b""] * MOST_HELD + [stored])
     assert [*map(follower.is_held_up_by, queue.open)] == [True, False]
     assert not follower.is_held_up_by(dataclasses.replace(stranded, turn=2))
-    say(queue, ("trunk-0", decided(queue, stranded, holds_up_the_ledger=True).close))
+    say(queue, ("trunk-0", close_by(own, stranded.run)))
     assert queue.open == [busy] and not own._in_line()
     follower._watched_from = follower.position - 1  # as at a server that has just restarted
     assert not (own._in_line() or any(say(queue, ("trunk-1", Open(stranded.run, 1, 2)))))

@@ -14,9 +14,11 @@ from splitledger.trunk import process
 from splitledger.trunk.keeper import Keeper
 from splitledger.trunk.share import Share
 from tests.clusters import splitledger, wait_until
-from tests.installation.lonely import alliance, lonely, played
+from tests.installation.lonely import SITE, alliance, lonely, played
 from tests.installation.served import NETWORK, OWN_NETWORK, Served
+from tests.installation.test_lifecycle import training
 from tests.installation.test_server import server_of
+from tests.installation.watching import Watcher
 
 __all__ = ["alliance", "lonely"]  # fixtures
 
@@ -62,6 +64,15 @@ def test_the_ledger_is_freed_only_of_what_two_machines_have_alike(lonely, monkey
         for _ in range(3):
             released = await watching._release(node.copy.queue.first, own, released)
         assert follower.release.call_count == (other == "alike")
+
+
+def test_it_is_freed_by_the_last_status_while_the_jobs_process_is_down(lonely, monkeypatch):
+    monkeypatch.setattr(lifecycle.JobLifecycle, "_release", release := mock.AsyncMock())
+
+    @played
+    async def _():
+        await Watcher(lonely("trunk-0")).sees([own := training(SITE), None, None])
+        assert [call.args[1] for call in release.await_args_list] == [own, own]
 
 
 @pytest.mark.drill

@@ -277,8 +277,8 @@ def test_a_waiting_job_whose_servers_become_one_zone_takes_in_the_others(lonely)
         await node.hears("trunk-2", ZonesNamed(node.first, Zones(of=of, named_s=9)))
         job = await node.hears_it_open(job.run)
         assert node.copy.runs_on(job, "trunk-2") and job.zoned_s == 9
-        await (watcher := Watcher(node)).sees([ready(ready=False)])
-        assert watcher.orders == [Add("trunk-2", mock.ANY)]
+        await (watcher := Watcher(node)).sees([ready(ready=False), ready(steps_left=9)])
+        assert watcher.orders == [Add("trunk-2", mock.ANY)] * 2
         [duty] = (server := server_of(node))._duties()
         assert msgspec.json.decode(server._arguments(duty)[1], type=Share).zoned_s == 9
 

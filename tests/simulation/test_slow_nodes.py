@@ -337,9 +337,6 @@ def test_the_servers_leave_a_member_that_says_it_is_slow(scene) -> None:
     scene.patch.setattr(Coordinator, "_find_stragglers", having_heard)
     scene.run_until(STRUCK_S + 3)
     assert scene.slow == {"ledger-0": "commits"}
-    steps = scene.alliance.oracle.replay.steps  # a server leaves when the log next grows
-    saved = len(steps)
-    scene.world.run(lambda: len(steps) > saved)
     assert len(etcd.listeners) == watches - len(scene.servers)
     assert scene.speed(STRUCK_S + 2, STRUCK_S + 3)
 
