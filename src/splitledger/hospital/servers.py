@@ -95,6 +95,15 @@ class Servers:
                 limit.reschedule(began_s + timing().silence_s)
                 del self._steps[limit]
 
+    def note_unready(self, server: str) -> None:
+        """The log shows that the server has given a step up, and its own word may come far later.
+
+        One that comes and goes is never missed for long enough to be named as unable. If the plan
+        has moved this hospital from there too, its other steps do not wait for that.
+        """
+        if server not in self.homes:
+            self.take_steps_from([server])
+
     def failed(self, server: str, why: object) -> None:
         if server in self._trusted():
             log.warning("avoids %s for a while: %s", server, why)
