@@ -87,6 +87,24 @@ def test_thin_links_cost_little_though_heartbeats_queue_behind_payloads(monkeypa
         require_little_cost(alliance, [])
 
 
+@pytest.mark.parametrize("seed", [2, 3, 4])
+def test_a_coordinator_whose_thin_link_clears_now_and_then_is_replaced(monkeypatch, seed) -> None:
+    with training("aabbcc", seed=seed, studies=(320_000,) * 3) as alliance:
+        make_thin(monkeypatch, ["trunk-0"], alliance.world.now_s + 5)
+        require_little_cost(alliance, [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="They come and go.")
+def test_two_servers_on_thin_links_cost_little_with_any_seed(monkeypatch) -> None:
+    for seed in 4, 1, 2, 3:
+        with (
+            monkeypatch.context() as patch,
+            training("aabbcc", seed=seed, studies=(320_000,) * 3) as alliance,
+        ):
+            make_thin(patch, ["trunk-2", "trunk-3"], alliance.world.now_s + 5)
+            require_little_cost(alliance, [])
+
+
 def test_a_cut_between_two_zones_costs_little_at_hospitals_on_thin_links(monkeypatch) -> None:
     with training("aab", in_flight=4) as alliance:
         make_thin(monkeypatch, [each.name for each in alliance.hospitals], 0, mbit_s=0.4)

@@ -57,6 +57,7 @@ class _Server:
     work: Work
     credits: int = 0  # that it last offered, if any
     offered_s: float = -math.inf
+    heard_s: float = -math.inf
     own_s: float | None = None  # a running mean of what a step takes there, less its lag
     quick_s: float = -math.inf  # when that last was about the usual
 
@@ -74,7 +75,7 @@ class Planner:
 
     def note(self, name: str, work: Work, now_s: float) -> None:
         server = self._servers.setdefault(name, _Server(work))
-        server.work = work
+        server.work, server.heard_s = work, now_s
         if work.credits:
             server.credits, server.offered_s = work.credits, now_s
         for lag in work.lags:
@@ -162,7 +163,8 @@ class Planner:
     ) -> dict[str, float]:
         """Returns the credits of the servers that take steps, each by how quick it has proved."""
         servers = {name: self._servers[name] for name in able if name in self._servers}
-        servers = {n: each for n, each in servers.items() if now_s - each.offered_s < PLANNED_S}
+        # By their own reports, since those may be late through the coordinator's own link.
+        servers = {n: s for n, s in servers.items() if s.heard_s - s.offered_s < PLANNED_S}
         usual_s = _median(each.own_s for each in servers.values() if each.own_s is not None)
         forgotten = min(1.0, max(0.0, now_s - self._planned_s) / SUSPECT_S)
         capacities = {}

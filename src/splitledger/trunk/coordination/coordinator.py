@@ -18,7 +18,7 @@ from functools import partial
 
 from splitledger.concurrency import Signal, now_s, race
 from splitledger.config.job import MEMBERS
-from splitledger.config.timing import GRACE_S, HEARTBEAT_S, timing
+from splitledger.config.timing import GRACE_S, HEARTBEAT_S, SUSPECT_S, timing
 from splitledger.protocol.entries import Preside, Seal
 from splitledger.protocol.messages import Attach, Delays, Heartbeat, Plan, Report, Stragglers
 from splitledger.protocol.planner import Planner
@@ -57,6 +57,7 @@ class Coordinator:
         self._posts: dict[str, Callable[[Heartbeat], None]] = {}
         self._heard: dict[str, Report] = {}  # the last from each live server
         self._silences: collections.Counter[str] = collections.Counter()  # in looks
+        self._late_s: dict[str, float] = {}  # when a report came after its server was given up
         self._commits = Commits(self._archive, self._reader, self._busy_share)
         self._reported = Signal()
 
@@ -107,8 +108,11 @@ class Coordinator:
                 async with self._network.dial(server) as channel:
                     await channel.send(Attach(self._election, self._archive.generation.number))
                     self._posts[server] = channel.post
-                    while True:
-                        self._hear(server, await channel.receive(Report))
+                    self._hear(server, await channel.receive(Report))
+                    while report := await channel.receive(Report):
+                        if server not in self._heard:
+                            self._late_s[server] = now_s()
+                        self._hear(server, report)
             except LinkError as error:
                 self._posts.pop(server, None)
                 self._lose(server, str(error))
@@ -182,8 +186,17 @@ class Coordinator:
 
     def _is_fit(self) -> bool:
         commits = self._commits.unanswered_s < timing().failover_s
-        is_quick = self._name not in self._stragglers.causes
+        is_quick = self._name not in self._stragglers.causes and not self._hears_late()
         return self._reader.ready and commits and is_quick and self._closes_rounds()
+
+    def _hears_late(self) -> bool:
+        """Whether reports from several zones have been held up, which points to its own link.
+
+        It has few steps of its own, so that link may clear often enough for it to stay in office.
+        """
+        lately = (name for name, at_s in self._late_s.items() if now_s() - at_s < SUSPECT_S)
+        unexplained = [name for name in lately if name not in self._stragglers.causes]
+        return self._state.roster.machines.count_zones(unexplained) > 1
 
     def _able(self) -> list[str]:
         live = filter(self._heard.__contains__, self._state.roster.at("serving"))
