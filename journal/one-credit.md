@@ -85,3 +85,42 @@ These runs were made on the way, each with the code of its moment:
 
 With `--cores 32 --share 0.04`, all nodes share one machine's cores, and each server has 2 credits. The computing alone takes 24.9 s. The job took 26.2 s, against 26.5 s with the
 coordinator's scheduler. The first hospital finished at 94% of the job, against 96%, and the longest gap was 1.7 s, against 1.3 s.
+
+## On one real machine
+
+`python -m benchmarks splitledger --steps 8000` ran in turn on beadade7 and c37a928f, on 32 cores of an AMD EPYC. The second has all of this release's other changes too.
+Only the third pair had its host to itself. In the others the cores waited for the host for 230 to 2,060 s in all.
+
+| pair | steps a second over the whole job | steady | CPU ms a step | longest gap at a healthy hospital |
+|---|---|---|---|---|
+| 1 | 57.0, 105.6 | 74.6, 127.1 | 263, 208 | 10.3 s, 3.3 s |
+| 2 | 94.2, 105.0 | 106.2, 113.6 | 223, 222 | 2.0 s, 2.4 s |
+| **3** | **123.6, 126.1** | 137.6, 139.1 | 197, 202 | **1.6 s, 2.3 s** |
+
+So homes cost this machine no speed, and gain none that we can show. The servers' event loops took 25.0 and 26.1 ms a step, so the messages and timers that went were not what they spend it on.
+The longest gap is worse.
+
+## Beside slow, stalled and hostile nodes
+
+| in the simulator | before | now |
+|---|---|---|
+| The longest gap at a healthy site beside a stalled server, and a stalled hospital | 4.2 s and 1.1 s, in 1,540 such seeds | 2.9 s and 0.9 s, among the first 300 seeds of all kinds |
+| Steps that three sites keep beside one that hoards two credits a server, in two ways | 95% and 84% | 99% and 99% |
+| Speed beside a server that computes 8 times as slowly, from the fifth second | 70% to 89% | 80% or more, with each of 8 seeds |
+| What a hundred sites add to a quick one's gap when their downloads turn slow together | under 2 s | **up to 4.5 s** |
+
+The figures for "before" are from [earlier](fewer-rules.md) [entries](scheduler.md#a-site-that-hoards-credits), and were not measured again.
+
+## What is unfinished
+
+- **A hundred sites that turn slow together.** `test_nor_do_a_hundred_with_any_seed` fails under `make drills`. A slow pass keeps its credit twice as long as a quick one, and the slow sites' half
+  keeps most rooms for 8 s. Mending either alone left 3.8 and 4.3 s. Commit 60be787e mends both while four or more sites have just turned late, and passes all ten cases.
+- **The server's link.** `_upload_s` is 0, and nothing reads `Claim.rank`, until the transport measures that link. Measure them on real links before keeping them: the simulator shows no gain.
+  If there is none there either, delete both.
+- **The longer gap on one machine.** We have not found its cause. Our guess is that a server with two or three sites shares its turns less exactly than one queue of forty did, so that small sites
+  get ahead and then wait out the longest spacing, of 2 s. Log each site's spacing at its gaps. If that is it, try a longest spacing of `LATE_S`.
+- **A server that fails every 30 s** was played only with the faults of the first two rows above: 57.8 s for bytes of 36.2 s, with no calm run to compare. Run
+  `--share 0.15` with and without `--failing-s 30`.
+- **A hospital that leaves its home for a slow path** is still counted there, and its refuge is overloaded for a minute. The plan should take the refuge for its home.
+- **Moves.** A failure moves about 14 of 40 hospitals, and the simulator charges nothing for their cold connections. On separate machines, try a `WORTH` of 6%.
+- **The size.** The four files have 868 lines, and the four that they replace had 999. `hospital/grants.py` and `hospital/link.py` lost only their timing of asks.
