@@ -196,11 +196,6 @@ def stand_ins_replicas_not_made_again(patch: Patch) -> None:
         return blob.kind == "gradient" and await true(blob, holders)
 
 
-@breaks("whole", seeds=REPAIR_SEEDS[:300])
-def open_steps_not_counted(patch: Patch) -> None:
-    patch.setattr(Census, "_may_be_named", lambda *_: False)
-
-
 @breaks("durable")
 def unreadable_blob_taken_for_damaged(patch: Patch) -> None:
     @around(patch, BlobStore, "_read")

@@ -11,6 +11,7 @@ from splitledger.operations import orders
 from splitledger.protocol.messages import Inspect, Status
 from splitledger.protocol.steps import Blob, StepId, digest
 from splitledger.trunk.replicas import repair
+from splitledger.trunk.replicas.census import Census
 from splitledger.trunk.replicas.placement import Replicas
 from tests.simulation.disk import Harm
 from tests.simulation.machines import Alliance, Machine
@@ -114,6 +115,31 @@ def test_a_lost_disk_gets_the_gradients_of_steps_that_wait_for_their_votes() -> 
         run_for(alliance, 10)
         still_open = [blob for blob in of_open_steps if replay.is_open(blob.step)]
         assert still_open and all(map(lost.disk.blobs.whole, still_open))
+
+
+@pytest.mark.parametrize("are_counted", [True, False], ids=["as-it-is", "open-steps-not-counted"])
+def test_a_job_is_not_called_whole_while_one_host_has_an_open_steps_gradient(
+    monkeypatch: pytest.MonkeyPatch, are_counted: bool
+) -> None:
+    """Fewer than one seed in a hundred shows that bug, so it is planted here."""
+    if not are_counted:
+        monkeypatch.setattr(Census, "_may_be_named", lambda *_: False)
+    with training_on(*"ab", is_trial=False, lease_s=120) as alliance:
+        replay, [hospital], (kept, lost) = (
+            alliance.oracle.replay,
+            alliance.hospitals,
+            alliance.servers,
+        )
+        hospital.disk.failing += 1
+        run_for(alliance, 3)
+        wipe(lost)
+        until_s = alliance.world.now_s + 30
+        while not status_at(alliance, kept).whole:
+            assert alliance.world.now_s < until_s
+            run_for(alliance, 0.1)
+        gradients = [blob for blob in kept.disk.blobs.durable if blob.kind == "gradient"]
+        still_open = [blob for blob in gradients if replay.is_open(blob.step)]
+        assert still_open and all(map(lost.disk.blobs.whole, still_open)) == are_counted
 
 
 def test_a_job_is_whole_without_a_silent_server_only_once_that_can_hide_no_step() -> None:
