@@ -45,6 +45,20 @@ class Credulous(Nemesis):
             await self._until_whole()
             self._destroy([s for s in self._staying() if s not in (full, stand_in)], self.wipe)
 
+    async def lose_a_host_beside_open_steps_and_then_the_other(self) -> None:
+        """By itself, as in few runs such a step is saved between the two losses."""
+        await self._until_saved(1, within_s=30)
+        lost = self._chance.choice(self._staying())
+        first = [lost, *self._mates_of(lost)]
+        second = [server for server in self._staying() if server not in first]
+        with self._full(self._alliance.hospitals):
+            await asyncio.sleep(0.5)  # in which the servers store their gradients
+            await self._until_whole()
+            self._destroy(first, self.wipe)
+            await self._until_whole()
+        await self._until_saved(1, within_s=2)
+        self._destroy(second, self.wipe)
+
     @contextlib.contextmanager
     def _one_disk_full(self) -> Iterator[list[Machine]]:
         """Yields the servers on its host that can stand in, so that no repair may wait for it."""

@@ -32,6 +32,7 @@ TWIN_SEEDS = MIRRORED_SEEDS[5_000_002::10]  # which begin with a twin, and then 
 BEST_EPOCH_SEEDS = range(20_000_000, 30_000_000)  # which may stop early. A third have mirrors.
 BOUNDED_SEEDS = range(30_000_000, 40_000_000)  # whose ledger is soon trimmed on two machines
 REPAIR_SEEDS = range(70_000_000, 80_000_000)  # which lose a host whenever the job is called whole
+OPEN_STEP_SEEDS = REPAIR_SEEDS[8_000_000:9_000_000]  # which lose a host while steps await votes
 STAND_IN_SEEDS = REPAIR_SEEDS[9_000_000:]  # which begin by losing a full disk's stand-in
 STATISTICS_SEEDS = range(130_000_000, 140_000_000)  # whose trunk has running statistics
 CLOSED_SEEDS = range(140_000_000, 150_000_000)  # whose faults go on after the job is closed
@@ -78,7 +79,7 @@ def simulate(whole_seed: int, tracing: bool = False) -> Result:
         shape = shape.crowded(world.chance)
     if seed in STRAGGLER_SEEDS:
         shape = shape.outlasting_stragglers()
-    if whole_seed in STAND_IN_SEEDS:
+    if whole_seed in STAND_IN_SEEDS or whole_seed in OPEN_STEP_SEEDS:
         shape = shape.on_two_pairs()
     shape = dataclasses.replace(shape, settles=seed % 7 != 0)
     if seed in STATISTICS_SEEDS:
@@ -165,6 +166,8 @@ async def _story(
         await nemesis.endanger_a_part()
     if seed in STAND_IN_SEEDS and isinstance(nemesis, Credulous) and not alliance.shape.zones:
         await nemesis.lose_a_stand_in_and_then_the_other_host()
+    if seed in OPEN_STEP_SEEDS and isinstance(nemesis, Credulous) and not alliance.shape.zones:
+        await nemesis.lose_a_host_beside_open_steps_and_then_the_other()
     if seed in STRAGGLER_SEEDS:
         await nemesis.make_stragglers()
     if seed in TWIN_SEEDS:

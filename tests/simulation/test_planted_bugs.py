@@ -64,6 +64,7 @@ from tests.simulation.run import (
     LIFE_SEEDS,
     MIRRORED_SEEDS,
     ON_SHARED_HOSTS,
+    OPEN_STEP_SEEDS,
     QUEUE_SEEDS,
     REPAIR_SEEDS,
     STAND_IN_SEEDS,
@@ -194,6 +195,11 @@ def stand_ins_replicas_not_made_again(patch: Patch) -> None:
     @around(patch, Replicas, "add_to")
     async def _(true, self, blob, holders):
         return blob.kind == "gradient" and await true(blob, holders)
+
+
+@breaks("whole", seeds=OPEN_STEP_SEEDS[:60])
+def open_steps_not_counted(patch: Patch) -> None:
+    patch.setattr(Census, "_may_be_named", lambda *_: False)
 
 
 @breaks("durable")

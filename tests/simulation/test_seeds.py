@@ -18,6 +18,7 @@ from tests.simulation.run import (
     LARGE_SEEDS,
     LIFE_SEEDS,
     MIRRORED_SEEDS,
+    OPEN_STEP_SEEDS,
     QUEUE_SEEDS,
     REPAIR_SEEDS,
     STAND_IN_SEEDS,
@@ -153,7 +154,8 @@ def test_seeds_whose_ledger_does_not_wait_for_a_third_machine_keep_the_promises(
 
 def test_seeds_that_lose_a_host_as_soon_as_the_job_is_said_to_be_whole_keep_the_promises() -> None:
     once_failed = 73_800_664, 73_800_968
-    results = list(map(simulate, [*REPAIR_SEEDS[:40], *STAND_IN_SEEDS[:5], *once_failed]))
+    led = *STAND_IN_SEEDS[:5], *OPEN_STEP_SEEDS[:5]
+    results = list(map(simulate, [*REPAIR_SEEDS[:40], *led, *once_failed]))
     assert {result.seed: result.failure for result in results if result.failure} == {}
     assert any("job said not to be whole" in result.seen for result in results)
 
