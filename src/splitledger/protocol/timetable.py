@@ -52,6 +52,7 @@ FEWEST_RUNNING = 8  # that a job allows, however little staleness it bears
 MOST_TURNS = 8  # that one pass counts as, however long it lags
 CUT_SHORT_TIMES = 4  # the longest lag is what a pass that is cut short is thought to need
 _MOST_DOUBLINGS = 5
+_MANY_SITES = 4  # while so many turn late together, all is done to find the quick ones
 _LEAST_S = 0.05  # shorter lags differ only by chance
 
 
@@ -123,7 +124,7 @@ class Timetable:
         self._link_free_s = self._tried_s = -math.inf
         # As the last call of `grant` found them:
         self._lags_s: dict[str, float] = {}  # of the sites that are here
-        self._longest_s = math.inf
+        self._longest_s, self._surprised = math.inf, 0
         self._short: list[Claim] = []  # those that lack only memory
 
     @property
@@ -139,7 +140,8 @@ class Timetable:
         self._find_the_slow(now.plan, now_s)
         # For so long a pass may keep a workspace. A wrong guess costs a forward pass, and no step.
         patience_s = min(late_s(now.plan), timing().reclaim_s)
-        patience_s /= 1 + self._surprises(now.plan, now_s)
+        self._surprised = self._surprises(now.plan, now_s)
+        patience_s /= 1 + self._surprised
         is_late = self._lateness(max(budget.computing_s, patience_s), now_s)
         budget.grant_workspaces(is_late)
         while due := self._due(now, now_s):
@@ -197,6 +199,7 @@ class Timetable:
             return []
         steps = [claim for claim in self._budget.held + self.voting if claim.is_step]
         credits, most = self._credits(now)
+        credits *= 2 if self._surprised >= _MANY_SITES else 1  # as each holds its credit for longer
         is_late = self._lateness(late_s(now.plan), now_s)
         has_credit = len(steps) - sum(map(is_late, steps)) < min(credits, most)
         ranks: dict[Claim, tuple[bool, float]] = {}
@@ -340,7 +343,7 @@ class Timetable:
         """Returns the youngest passes that lag too long, one for each quick site that waits."""
         unspared = self._held_by_the_slow()
         spared = [claim for claim in unspared if not claim.is_answered]
-        while spared and not self._fit_their_half(spared):
+        while spared and (self._surprised >= _MANY_SITES or not self._fit_their_half(spared)):
             spared.pop()
         lagging = [
             claim
