@@ -107,14 +107,14 @@ The longest gap is worse.
 | The longest gap at a healthy site beside a stalled server, and a stalled hospital | 4.2 s and 1.1 s, in 1,540 such seeds | 2.9 s and 0.9 s, among the first 300 seeds of all kinds |
 | Steps that three sites keep beside one that hoards two credits a server, in two ways | 95% and 84% | 99% and 99% |
 | Speed beside a server that computes 8 times as slowly, from the fifth second | 70% to 89% | 80% or more, with each of 8 seeds |
-| What a hundred sites add to a quick one's gap when their downloads turn slow together | under 2 s | **up to 4.5 s** |
+| What a hundred sites add to a quick one's gap when their downloads turn slow together | under 2 s | up to 4.5 s, and under 2 s since the mend below |
 
 The figures for "before" are from [earlier](fewer-rules.md) [entries](scheduler.md#a-site-that-hoards-credits), and were not measured again.
 
 ## What is unfinished
 
-- **A hundred sites that turn slow together.** `test_nor_do_a_hundred_with_any_seed` fails under `make drills`. A slow pass keeps its credit twice as long as a quick one, and the slow sites' half
-  keeps most rooms for 8 s. Mending either alone left 3.8 and 4.3 s. Commit 60be787e mends both while four or more sites have just turned late, and passes all ten cases.
+- **A hundred sites that turn slow together.** `test_nor_do_a_hundred_with_any_seed` failed under `make drills`. A slow pass keeps its credit twice as long as a quick one, and the slow sites' half
+  keeps most rooms for 8 s. Mending either alone left 3.8 and 4.3 s. The timetable now mends both while four or more sites have just turned late, and passes all ten cases.
 - **The server's link.** `_upload_s` is 0, and nothing reads `Claim.rank`, until the transport measures that link. Measure them on real links before keeping them: the simulator shows no gain.
   If there is none there either, delete both.
 - **The longer gap on one machine.** We have not found its cause. Our guess is that a server with two or three sites shares its turns less exactly than one queue of forty did, so that small sites
