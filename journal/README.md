@@ -10,7 +10,7 @@ Each file here records one decision: the problem, the options with their numbers
 | [Committed is final](finality.md) | The ledger has four members, and none votes with the disk that it finds. | Plain etcd can lose a committed entry when a member returns with an old disk. |
 | [Counting by zone](zones.md) | Nothing is confirmed until it is on disks in two zones. | Three copies in one data centre are lost together. |
 | [One log](one-log.md) | One ledger orders all jobs and their queue. | A second store for the queue had caused 143 of 403 bugs. |
-| [One coordinator](coordinator.md) | One server, named in the log, schedules steps and closes rounds. | Servers that each worked out their own duties could disagree. |
+| [One coordinator](coordinator.md) | One server, named in the log, plans where steps run and closes rounds. | Servers that each worked out their own duties could disagree. |
 | [Mirrors and pruning](disks.md) | A hospital computes lost steps again, or signs away the steps that it has mirrored. | Its weights may not leave the hospital, so nobody else can keep a copy. |
 | [The update rule](update-rule.md) | The trunk learns with Muon and a look-ahead. | Its gradients arrive late, which harms Adam more. |
 | [Reading](reading.md) | Activations count as patient data, and only labels get [a guarantee](label-protection.md). | Scans can be reconstructed, and [noise does not prevent that](leakage.md). |
@@ -25,7 +25,7 @@ today's words, and [another page](older-words.md) has the others.
 
 The first commit that did the main job from start to finish is 61d4055, which the benchmarks call `first-working`. Later versions are measured against it.
 
-Other pages have [the targets that we missed](missed-targets.md), [how long the commands take](command-times.md) and
+Other pages have [the work that is built but not merged](unmerged.md), [the targets that we missed](missed-targets.md), [how long the commands take](command-times.md) and
 [the audit of release 0.2](audit-of-0.2.md). The testers, reviewers and newcomers whom the journal mentions were language models.
 
 | safety | we chose | over |

@@ -24,4 +24,5 @@ The first row's figures with homes already had the first fix below.
 **What is left.** A hospital keeps all its steps at one home, so a thin home holds all of them. With two thin servers in different zones, three of five seeds had gaps of 5.2 to 8.0 s.
 A thin coordinator still costs about 1.5 s more than in 0.4.0.
 
-**Test.** `tests/simulation/test_thin_servers.py`. Its test of two thin servers is expected to fail.
+**Test.** `tests/simulation/test_thin_servers.py`. Its test of two thin servers in one zone is expected to fail. No test plays two in different zones. Those could also
+depose one healthy coordinator after another, until they are named as slow. We did not count the elections.
