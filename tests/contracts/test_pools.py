@@ -191,7 +191,11 @@ async def test_a_payload_that_is_slow_to_make_or_to_use_holds_up_no_other(bench:
 @on_real
 async def test_a_lane_that_loses_its_pieces_without_a_word_costs_no_lease(bench: Bench) -> None:
     async with pools(bench) as both:
-        both.lanes[0]._socket.write_for = lambda data, _: len(data)
+        cut, write = both.lanes[0]._socket, both.out._write
+        cut.write_for = lambda data, _: len(data)
+        both.out._write = lambda payload, volley: write(
+            payload, [e for e in volley if e[0] is not cut] or volley
+        )
         with pytest.raises(LinkError, match="one of them has been silent"):
             await asyncio.wait_for(both.moved(1), 3 * timing().silence_s)
 

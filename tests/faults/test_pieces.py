@@ -74,7 +74,7 @@ def hold_pieces_to_the_egress_record(record: Path) -> None:
             steps[key := (channel.peer, tickets.pop(channel))], left[key] = step, bytearray()
         await send(channel, message, payload)
 
-    def check_and_write(pool: Outgoing, connection, payload, piece) -> None:
+    def check(pool: Outgoing, payload, piece) -> None:
         peer, _ = key = pool._channels[0].peer, piece.ticket
         synced = record.read_text()[: int(anchor_path(record).read_text().split()[0])]
         lines = re.findall(rf" {peer} Activations(Part)? {steps[key]} (\d+) (\w+) ", synced)
@@ -85,7 +85,11 @@ def hold_pieces_to_the_egress_record(record: Path) -> None:
             fits = [digest(whole[: int(size)]).hex() == due for _, size, due in lines]
             assert any(fits) if steps[key] == "-" else all(fits) and not lines[-1][0]
             print("its pieces match their line", file=sys.stderr, flush=True)
-        write(pool, connection, payload, piece)
+
+    def check_and_write(pool: Outgoing, payload, volley) -> None:
+        for _, piece in volley:
+            check(pool, payload, piece)
+        write(pool, payload, volley)
 
     TlsChannel.receive_any, TlsChannel.send = note_the_ticket, note_the_step
     Outgoing._write = check_and_write
@@ -94,12 +98,13 @@ def hold_pieces_to_the_egress_record(record: Path) -> None:
 def take_the_path_for_long_and_faulty() -> None:
     write, counter = Outgoing._write, itertools.count(1)
 
-    def write_or_break(pool: Outgoing, connection, payload, piece) -> None:
-        begins_an_eighth = (piece.start - 1) // EIGHTH_BYTES < (piece.end - 1) // EIGHTH_BYTES
-        if begins_an_eighth and not next(counter) % BREAK_EVERY:
-            print("breaks a lane", file=sys.stderr, flush=True)
-            threading.Timer(0.001, connection.hang_up).start()
-        write(pool, connection, payload, piece)
+    def write_or_break(pool: Outgoing, payload, volley) -> None:
+        for connection, (_, start, end) in volley:
+            begins_an_eighth = (start - 1) // EIGHTH_BYTES < (end - 1) // EIGHTH_BYTES
+            if begins_an_eighth and not next(counter) % BREAK_EVERY:
+                print("breaks a lane", file=sys.stderr, flush=True)
+                threading.Timer(0.001, connection.hang_up).start()
+        write(pool, payload, volley)
 
     Outgoing._write = write_or_break
     Routes.ends_here = lambda *_: False

@@ -59,7 +59,11 @@ class Attempts:
         try:
             with declined_if_non_finite():
                 begun = await self._workers.run(
-                    begin_step, self._model, attempt.weights, attempt.step.batch
+                    begin_step,
+                    self._model,
+                    attempt.weights,
+                    attempt.step.batch,
+                    self._grants.has_lanes,
                 )
             await its_turn.wait()
             await self._through_trunk(attempt, *begun, now_s() - made_s)
@@ -111,7 +115,9 @@ class Attempts:
                 await self._computing.until_voted(attempt, own, activations, exchange)
         except TimeoutError:
             raise DeclinedError("lease-expired") from None
-        self._servers.vacate(granted.server, exchange.were_slow, exchange.has_lanes)
+        # Within one machine, a slow payload has waited for a processor and not for its path.
+        were_slow = (False, False) if exchange.is_local else exchange.were_slow
+        self._servers.vacate(granted.server, were_slow, exchange.has_lanes)
         self._grants.note_vote(attempt.step.id.sequence)
         with self._waits.on("the ledger to decide a step"):
             async with exchange.bounded(attempt.lease_s):

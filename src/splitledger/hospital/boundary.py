@@ -27,7 +27,7 @@ from splitledger.config.policy import Policy
 from splitledger.config.timing import LONGEST_CONVERSATION_S, RETRY_SOON_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.lanes import Lanes, Opened
-from splitledger.protocol import pieces, ports
+from splitledger.protocol import ports
 from splitledger.protocol.entries import (
     ROUNDED_TO,
     Evaluation,
@@ -163,12 +163,13 @@ class Unfinished:
 
 
 def begin_step(
-    model: HospitalModel, state: bytes, batch: int
+    model: HospitalModel, state: bytes, batch: int, has_lanes: bool
 ) -> tuple[HospitalPass, Parcel | Unfinished]:
     """Like `begin_pass`, but it leaves what it can to be computed behind the wire."""
+    if not has_lanes:
+        return begin_pass(model, state, batch)
     own = model.begin(state, batch)
-    activations = Unfinished(*own.leaving())
-    return own, activations.finished() if len(activations.data) < pieces.LANE_BYTES else activations
+    return own, Unfinished(*own.leaving())
 
 
 def begin_pass(model: HospitalModel, state: bytes, batch: int) -> tuple[HospitalPass, Parcel]:
@@ -299,8 +300,12 @@ class Exchange:
 
     @property
     def has_lanes(self) -> bool:
-        """Whether its pass has used lanes on a link, which are quick only while they are warm."""
-        return bool(self._up) and not self._channel.is_local
+        """Whether its pass has used lanes, which are quick only while they are warm."""
+        return bool(self._up)
+
+    @property
+    def is_local(self) -> bool:
+        return self._channel.is_local
 
     def of_studies(self, studies: int) -> None:
         """Lets out the two payloads of a batch of this size."""
@@ -342,6 +347,7 @@ class Exchange:
                 if opened:
                     self._held.callback(opened.let_go)
             self._up = up if up and await up.is_usable() else None
+            lanes.are_in_use = bool(self._up)
         return bool(self._up)
 
     async def upload(

@@ -83,6 +83,11 @@ class Grants:
         finally:
             self._under_way -= 1
 
+    @property
+    def has_lanes(self) -> bool:
+        """Whether the next step is likely to travel in pieces."""
+        return self._boundary.lanes.are_in_use
+
     def note_vote(self, sequence: int) -> None:
         """Expects the step that will take this one's place, if there is to be one."""
         state, successor = self._state, sequence + self._places.most_steps

@@ -120,6 +120,7 @@ class Lanes:
         """`send` records a message and sends it."""
         self._expected: set[tuple[str, int]] = set()  # the server and ticket of each download
         self.uploads, self.downloads = Way(), Way()
+        self.are_in_use = False  # by the last upload
         self._network, self._send = network, send
         self._up: dict[str, Opened[Outgoing]] = {}
         self._down: dict[str, Opened[Incoming]] = {}
@@ -206,10 +207,10 @@ class Lanes:
         size_bytes: int,
     ) -> Opened[P] | None:
         server, most = channel.peer, self._most_lanes(channel.peer)
-        # With one lane at most, the passes' own connections would carry more.
-        if not (lanes := min(size_bytes // pieces.LANE_BYTES, most)) or most < 2:
+        # On fewer lanes, or within one machine, a pass's own connection is as quick and costs less.
+        if channel.is_local or (lanes := min(size_bytes // pieces.LANE_BYTES, most)) < 2:
             return None
-        lanes, opened = 1 if channel.is_local else lanes, pools.get(server)
+        opened = pools.get(server)
         if opened and (not opened.pool.is_open or opened.pool.is_worn or lanes >= 2 * opened.lanes):
             opened.retire()
         if not opened or opened.is_retired:

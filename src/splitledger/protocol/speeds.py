@@ -26,7 +26,7 @@ RESTING_GAIN = 0.97
 RESTING_ROUNDS = 16
 QUEUE_S = 0.006  # beyond the shortest round trip. A shorter queue shows itself by its losses.
 LOST_SHARE = 0.005
-LEAD_S = 0.003  # by which the first sender may be ahead of a timetable, or late and lose nothing
+LEAD_S = 0.005  # by which the first sender may be ahead of a timetable, or late and lose nothing
 _LATELY = 8  # rounds
 _NEARLY = 0.85  # of the speed: a queue beside a lower rate is none of this sender's making
 _SHORT = 0.99  # of the pace: if less than this arrives through a rest, the path has become slower
@@ -56,7 +56,7 @@ class Speed:
         self._round: list[tuple[float, Look, bool]] = []
         self._looked_s = self._counts_from_s = -math.inf
         self._was_arriving = False
-        self._has_overrun = False  # its last gain was noticed only once packets were lost
+        self.has_overrun = False  # its last gain was noticed only once packets were lost
         self._last: tuple[float, Look, bool] | None = None  # which counts if bytes go on arriving
 
     @property
@@ -99,13 +99,13 @@ class Speed:
         if self._resting:
             self._rest(bytes_s, is_full, is_lossy)
         elif is_full and not has_grown and (is_lossy or bytes_s > _NEARLY * self.bytes_s):
-            self._resting, self._has_overrun = RESTING_ROUNDS, is_lossy
+            self._resting, self.has_overrun = RESTING_ROUNDS, is_lossy
         # One round alone may seem quick, if acknowledgements were held up before it.
         if not (is_full and self._resting and self.bytes_s):
             self._rates.append(bytes_s)
             self.bytes_s = max(self.bytes_s, sorted(self._rates)[-2:][0])
         unnoticed_s = min(looks[-1].round_trip_s + sum(spans_s), _BURST_BYTES / self.bytes_s)
-        gain = LEAST_GAIN if self._has_overrun else max(1 + RISKED_S / unnoticed_s, LEAST_GAIN)
+        gain = LEAST_GAIN if self.has_overrun else max(1 + RISKED_S / unnoticed_s, LEAST_GAIN)
         if has_grown and not (self._resting or is_lossy or looks[-1].queue_s > QUEUE_S / 2):
             gain = max(gain, 2 * self._gain - 1)
         self._gain = min(gain, MOST_GAIN)

@@ -24,8 +24,10 @@ from splitledger.transport.channel import MAX_PAYLOAD_BYTES, TlsChannel
 from splitledger.transport.pools import TURN_MS, TlsPool
 from splitledger.transport.tls import PUMPS, TlsSocket
 
-_TELL_BYTES = 1 << 19  # `Arriving` is told of so much at least
-_REST_MS = 2  # for which the reader waits for the rest of a piece, while other lanes may have more
+_TELL_BYTES = 1 << 20  # `Arriving` is told of so much at least
+_REST_MS = (
+    4  # for which the reader waits for the rest of its pieces, while other lanes may have more
+)
 _DROPPED = memoryview(bytearray(1 << 16))  # which nobody reads
 
 
@@ -57,14 +59,15 @@ class _Lane:
     is_watched: bool = False
     keepalives: int = 0
 
-    def read(self, into: memoryview, for_ms: int = 0) -> int:
-        if count := min(len(into), len(self.unread)):
-            into[:count], self.unread = self.unread[:count], self.unread[count:]
-            return count
-        if count := self.connection.read_for(into, for_ms):
-            self.heard_s = time.monotonic()
-        self.may_have_more = count == len(into)
+    def read_unread(self, into: memoryview) -> int:
+        count = min(len(into), len(self.unread))
+        into[:count], self.unread = self.unread[:count], self.unread[count:]
         return count
+
+    def note_read(self, count: int, wanted_bytes: int) -> None:
+        self.may_have_more = count == wanted_bytes
+        if count:
+            self.heard_s = time.monotonic()
 
 
 class Incoming(TlsPool):
@@ -77,7 +80,7 @@ class Incoming(TlsPool):
         self._payloads: dict[int, _Payload] = {}
         self._changed = threading.Condition()
         self._has_a_reader = False
-        self._filling: _Payload | None = None  # whose memory the reader is writing to
+        self._filling: list[_Payload | None] = []  # whose memory the reader is writing to
         self._moved_s = 0.0  # when the last byte of a piece came, or a payload was first awaited
         self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)  # which wakes the reader
         weakref.finalize(self, os.close, self._bell)
@@ -123,7 +126,7 @@ class Incoming(TlsPool):
             with self._changed:
                 del self._payloads[payload.ticket]
                 payload.into = None
-                self._changed.wait_for(lambda: self._filling is not payload)
+                self._changed.wait_for(lambda: payload not in self._filling)
 
     def _until_come(self, payload: _Payload) -> None:
         with self._changed:
@@ -141,7 +144,7 @@ class Incoming(TlsPool):
                 self._changed.notify_all()
 
     def _read_lanes(self) -> None:
-        """Reads a piece at most from each lane that has anything, the earliest piece first."""
+        """Reads a piece at most from each lane."""
         lanes = self._lanes
         for number, lane in lanes.items():
             if lane.is_watched == self._waits(lane):
@@ -155,12 +158,14 @@ class Incoming(TlsPool):
                 lanes[number].may_have_more = True
                 if not events & select.POLLIN:
                     raise OSError("the peer has hung up")
-        for lane in (ready := [each for each in lanes.values() if each.may_have_more]):
-            if not lane.piece:
+        for lane in lanes.values():
+            if lane.may_have_more and not lane.piece:
                 self._read_head(lane)
-        for lane in sorted(ready, key=lambda each: each.piece or ()):
-            if lane.piece and not self._waits(lane):
-                self._read_body(lane, lane.piece)
+        begun = [
+            (each, each.piece) for each in lanes.values() if each.piece and not self._waits(each)
+        ]
+        if any(lane.may_have_more for lane, _ in begun):
+            self._read_bodies(begun)
         self._require_heard()
 
     def _waits(self, lane: _Lane) -> bool:
@@ -170,7 +175,9 @@ class Incoming(TlsPool):
 
     def _read_head(self, lane: _Lane) -> None:
         more = memoryview(bytearray(HEAD_BYTES - len(lane.head)))
-        come = lane.head + more[: lane.read(more)]
+        if not (count := lane.read_unread(more)):
+            lane.note_read(count := lane.connection.read_for(more, 0), len(more))
+        come = lane.head + more[:count]
         lane.head = come.lstrip(KEEPALIVE)
         lane.keepalives += len(come) - len(lane.head)
         if lane.keepalives > (time.monotonic() - lane.opened_s + SERVER_SILENCE_S) / KEEPALIVE_S:
@@ -181,32 +188,45 @@ class Incoming(TlsPool):
                 raise PieceError("an oversized piece")
             lane.channel.count(lane.piece.end - lane.piece.start)
 
-    def _read_body(self, lane: _Lane, piece: Piece) -> None:
-        with self._changed:
-            if not (lane.payload or lane.done_bytes) and piece.ticket in self._payloads:
-                self._payloads[piece.ticket].assembly.begin(piece)
-                lane.payload = self._payloads[piece.ticket]
-            self._filling = payload = lane.payload
-            if payload and payload.into is not None:
-                left = payload.into[piece.start + lane.done_bytes : piece.end]
-            else:
-                left = _DROPPED[: piece.end - piece.start - lane.done_bytes]
-        count = 0
+    def _read_bodies(self, begun: list[tuple[_Lane, Piece]]) -> None:
+        parts: list[tuple[TlsSocket, memoryview]] = []
         try:
-            count = lane.read(left, _REST_MS)
-        finally:
-            del left
-            lane.done_bytes += count
             with self._changed:
-                self._filling = None
-                if count:
-                    self._moved_s = time.monotonic()
+                parts += [(lane.connection, self._room_for(lane, piece)) for lane, piece in begun]
+                self._filling = [lane.payload for lane, _ in begun]
+            if any(lane.unread for lane, _ in begun):
+                counts = [
+                    lane.read_unread(part[1]) for (lane, _), part in zip(begun, parts, strict=True)
+                ]
+            else:
+                counts = TlsSocket.read_each(parts, _REST_MS)
+                for (lane, _), count, part in zip(begun, counts, parts, strict=True):
+                    lane.note_read(count, len(part[1]))
+            for (lane, piece), count in zip(begun, counts, strict=True):
+                lane.done_bytes += count
                 if piece.start + lane.done_bytes == piece.end:
+                    if lane.payload:
+                        lane.payload.assembly.end(piece)
                     lane.piece = lane.payload = None
-                    if payload:
-                        payload.assembly.end(piece)
-                if payload and (payload.into is None or payload.has_what_it_wants):
+            if any(counts):
+                self._moved_s = time.monotonic()
+        finally:
+            for _, room in parts:  # as an error's traceback may go to another pass
+                room.release()
+            with self._changed:
+                filled, self._filling = self._filling, []
+                if any(
+                    each and (each.into is None or each.has_what_it_wants) for each in set(filled)
+                ):
                     self._changed.notify_all()
+
+    def _room_for(self, lane: _Lane, piece: Piece) -> memoryview:
+        if not (lane.payload or lane.done_bytes) and piece.ticket in self._payloads:
+            self._payloads[piece.ticket].assembly.begin(piece)
+            lane.payload = self._payloads[piece.ticket]
+        if lane.payload and lane.payload.into is not None:
+            return lane.payload.into[piece.start + lane.done_bytes : piece.end]
+        return _DROPPED[: piece.end - piece.start - lane.done_bytes]
 
     def _require_heard(self) -> None:
         """A lane that is cut loses its pieces without a word, while the others' keepalives go on.

@@ -68,24 +68,22 @@ class Link:
         finally:
             self._senders = [each for each in self._senders if each is not sender]
 
-    def book(self, sender: Sender, size_bytes: int) -> float:
-        """Books the time for a piece and returns 0, or returns how long to wait first."""
-        path, pace_bytes_s = sender.path, sender.path.speed.pace_bytes_s
-        link_bytes_s = max(self._own_bytes_s, self._fastest_bytes_s, pace_bytes_s)
+    def wait_s(self, sender: Sender) -> float:
+        """Returns how long the sender must wait before it books any more."""
 
         def order(each: Sender) -> tuple[bool, tuple[float, int]]:
             return not self._is_thin(each.path), each.order
 
-        ahead = [each for each in self._senders if order(each) < order(sender)]
+        others = (each for each in self._senders if each.path is not sender.path)
+        place, at_s = sum(order(each) < order(sender) for each in others), time.monotonic()
+        return max(sender.path.timetable.wait_s(at_s, 0), self._timetable.wait_s(at_s, place))
+
+    def book(self, sender: Sender, size_bytes: int) -> None:
+        pace_bytes_s, at_s = sender.path.speed.pace_bytes_s, time.monotonic()
+        link_bytes_s = max(self._own_bytes_s, self._fastest_bytes_s, pace_bytes_s)
         with self._lock:
-            at_s = time.monotonic()
-            path_s = path.timetable.wait_s(at_s, sum(each.path is path for each in ahead))
-            link_s = self._timetable.wait_s(at_s, len(ahead))
-            if (wait_s := max(path_s, link_s)) > 0:
-                return wait_s
-            path.timetable.book(at_s, size_bytes / pace_bytes_s)
+            sender.path.timetable.book(at_s, size_bytes / pace_bytes_s)
             self._timetable.book(at_s, size_bytes / link_bytes_s)
-        return 0.0
 
     @property
     def _own_bytes_s(self) -> float:

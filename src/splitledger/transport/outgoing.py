@@ -1,8 +1,9 @@
 """The end of a pool that sends.
 
-A payload's thread sends a piece whenever it may. A lane is taken for one piece only, so a payload
-that is slow to make holds up no other. Activations are made on a second thread: that takes as long
-as encrypting them, and one thread that did both could not fill a fast link (journal/lanes.md).
+A payload's thread sends a *volley* at a time: a piece on each free lane, which the kernel spaces so
+that together they keep the pace. The first payload that has anything ready has the lanes, so one
+that is slow to make holds up no other. Activations are made on a second thread, as that takes as
+long as encrypting them, and one thread that did both could not fill a fast link (journal/lanes.md).
 """
 
 import asyncio
@@ -22,11 +23,13 @@ from splitledger.transport.link import Link, Path, Sender
 from splitledger.transport.pools import TURN_MS, TlsPool
 from splitledger.transport.tls import PUMPS, TlsSocket
 
-PIECE_S = 0.002  # of the path's time
-SIDE_BY_SIDE = 4  # pieces, which the kernel spaces so that together they keep the pace
-_LARGEST_PIECE_BYTES, _LOCAL_PIECE_BYTES = 1 << 19, 2 << 20
-_FIRST_PART = 8  # of a payload is cleared by itself, and after that twice as much each time
-_LATE_S = 0.0005  # by which a sender oversleeps, so that it wakes for more than one small piece
+VOLLEY_S = 0.008  # of the path's time
+# Times its share of the pace, a lane may go to make up for slower lanes, or for a late volley.
+SLACK = 1.33
+LEAST_PIECE_BYTES, _LARGEST_PIECE_BYTES = 1 << 16, 1 << 20  # unless its lane's window is smaller
+FIRST_PART = (
+    4  # this part of a payload is cleared by itself, and after that twice as much each time
+)
 
 
 @dataclass(eq=False)
@@ -43,11 +46,8 @@ class _Payload:
         for made_bytes in making:
             if self.is_given_up:
                 return
-            if (
-                told_bytes
-                < made_bytes
-                >= min(size_bytes, 2 * told_bytes or size_bytes // _FIRST_PART)
-            ):
+            due_bytes = min(size_bytes, 2 * told_bytes or size_bytes // FIRST_PART)
+            if made_bytes > told_bytes and made_bytes >= due_bytes:
                 tell(told_bytes := made_bytes)
 
     def wait(self, for_s: float) -> None:
@@ -63,9 +63,10 @@ class Outgoing(TlsPool):
     def __init__(self, is_trusted: Callable[[TlsChannel], bool], link: Link) -> None:
         super().__init__(is_trusted)
         self._link, self._path = link, Path()
-        self._lanes: dict[int, tuple[TlsChannel, TlsSocket]] = {}  # the longest idle comes first
+        self._lanes: dict[int, tuple[TlsChannel, TlsSocket]] = {}
         self._writable = select.poll()
-        self._free: list[int] = []  # of them, at the last look
+        self._ready: list[Sender] = []  # that have anything to send
+        self._changed = threading.Condition()
         self._pen = threading.Lock()  # whoever has it may write to the lanes
         self._wrote_s = time.monotonic()
 
@@ -115,9 +116,8 @@ class Outgoing(TlsPool):
     def _add(self, channel: TlsChannel, connection: TlsSocket, unread: bytes) -> None:
         self._lanes[connection.fileno()] = channel, connection
         self._writable.register(connection.fileno(), select.POLLOUT)
-        if connection.tuning.has_a_link:
-            self._path = self._link.path_to(channel.peer)
-            self._path.lanes = [*self._path.lanes, connection.tuning]
+        self._path = self._link.path_to(channel.peer)
+        self._path.lanes = [*self._path.lanes, connection.tuning]
 
     def _keep_alive(self) -> None:
         if self._pen.acquire(blocking=False):
@@ -131,74 +131,94 @@ class Outgoing(TlsPool):
 
     def _send(self, payload: _Payload, sender: Sender, making: Making | None) -> None:
         sent_bytes, size_bytes = 0, len(payload.data)
-        while sent_bytes < size_bytes and not payload.is_given_up:
-            self._require_unbroken()
-            if end_of_piece(sent_bytes, 0, payload.ready_bytes, size_bytes) > sent_bytes:
-                with self._closing_on_failure():
-                    sent_bytes, wait_s = self._try_a_piece(payload, sender, sent_bytes)
-                if wait_s:
-                    payload.wait(wait_s + _LATE_S)
-            elif making:
-                payload.ready_bytes = next(making)
-            else:
-                payload.wait(TURN_MS / 1000)
-
-    def _try_a_piece(self, payload: _Payload, sender: Sender, start: int) -> tuple[int, float]:
-        """Returns how much has now been sent, and how long to wait before the next try."""
-        if not self._pen.acquire(timeout=TURN_MS / 1000):
-            return start, 0.0
         try:
-            if not (number := self._free_lane()):
-                return start, 0.0
-            channel, connection = self._lanes[number]
-            tuning, pace_bytes_s = connection.tuning, self._path.speed.pace_bytes_s
-            most_bytes = _LOCAL_PIECE_BYTES if len(self._lanes) == 1 else _LARGEST_PIECE_BYTES
-            if tuning.has_a_link:
-                # More than its window takes, or that would never grow.
-                room_bytes = tuning.room_bytes() + BLOCK_BYTES
-                most_bytes = int(min(pace_bytes_s * PIECE_S, room_bytes, _LARGEST_PIECE_BYTES))
-            end = end_of_piece(start, most_bytes, payload.ready_bytes, len(payload.data))
-            if tuning.has_a_link:
-                if wait_s := self._link.book(sender, end - start):
-                    return start, wait_s
-                tuning.limit_backlog(2 * _LARGEST_PIECE_BYTES)
-                side_by_side = min(SIDE_BY_SIDE, (len(self._lanes) + 1) // 2)
-                tuning.limit_rate(pace_bytes_s / side_by_side, pace_bytes_s / len(self._lanes))
-            self._lanes[number] = self._lanes.pop(self._free.pop(0))
-            channel.count(end - start)
-            self._write(connection, payload, Piece(payload.ticket, start, end))
-            if tuning.has_a_link:  # it is free again once it holds less than half of this
-                tuning.limit_backlog(2 * BLOCK_BYTES)
-            return end, 0.0
+            while sent_bytes < size_bytes and not payload.is_given_up:
+                self._require_unbroken()
+                wanted_bytes = min(size_bytes, sent_bytes + len(self._lanes) * self._piece_bytes)
+                if making and payload.ready_bytes < wanted_bytes:
+                    self._note_ready(sender, False)
+                    payload.ready_bytes = next(making)
+                elif end_of_piece(sent_bytes, 0, payload.ready_bytes, size_bytes) == sent_bytes:
+                    self._note_ready(sender, False)
+                    payload.wait(TURN_MS / 1000)
+                elif not self._until_first(sender):
+                    continue
+                elif (wait_s := self._link.wait_s(sender)) > 0:
+                    payload.wait(min(wait_s, TURN_MS / 1000))
+                else:
+                    with self._closing_on_failure(), self._pen:
+                        sent_bytes = self._send_volley(payload, sender, sent_bytes)
         finally:
-            self._pen.release()
+            self._note_ready(sender, False)
 
-    def _free_lane(self) -> int:
-        """Looks again only once each free lane has had a piece, as a look lets other threads in."""
-        if not self._free:
-            free = dict(self._writable.poll(TURN_MS))
-            self._free = [number for number in list(self._lanes) if number in free]
-        if self._free:
-            self._wrote_s = time.monotonic()
-            return self._free[0]
-        self._require_progress()
-        return 0
+    def _note_ready(self, sender: Sender, is_ready: bool) -> None:
+        if is_ready != (sender in self._ready):
+            with self._changed:
+                (self._ready.append if is_ready else self._ready.remove)(sender)
+                self._changed.notify_all()
 
-    def _write(self, connection: TlsSocket, payload: _Payload, piece: Piece) -> None:
-        """No lane can go on from the middle of a piece."""
-        body = payload.data[piece.start : piece.end]
-        first = memoryview(piece.head + body[:SHIFT_BYTES])
-        for left in first[connection.write_for(first, 0) :], body[SHIFT_BYTES:]:
-            while left and (left := left[(count := connection.write_for(left, TURN_MS)) :]):
-                if payload.is_given_up and not count:
-                    raise OSError("a pass has ended in the middle of a piece")
-                if count:
-                    self._wrote_s = time.monotonic()
-                self._require_progress()
-        while not connection.flush_for(TURN_MS):
-            if payload.is_given_up:
-                raise OSError("a pass has ended in the middle of a piece")
+    def _until_first(self, sender: Sender) -> bool:
+        def is_first() -> bool:
+            return min(each.order for each in self._ready) == sender.order
+
+        self._note_ready(sender, True)
+        with self._changed:
+            return self._changed.wait_for(is_first, TURN_MS / 1000)
+
+    @property
+    def _piece_bytes(self) -> int:
+        share_bytes = self._path.speed.pace_bytes_s * VOLLEY_S / len(self._lanes)
+        least_bytes = min(LEAST_PIECE_BYTES, max(16 * share_bytes, BLOCK_BYTES))  # on a thin link
+        return int(min(max(share_bytes, least_bytes), _LARGEST_PIECE_BYTES))
+
+    def _send_volley(self, payload: _Payload, sender: Sender, start: int) -> int:
+        """Returns how much of the payload has now been sent."""
+        free = [self._lanes[number] for number, _ in self._writable.poll(TURN_MS)]
+        if not free:
             self._require_progress()
+            return start
+        speed, size_bytes, lanes = self._path.speed, len(payload.data), len(self._lanes)
+        share_bytes_s = speed.pace_bytes_s / lanes
+        # What is ready is spread evenly over whole volleys, so that the lanes end together.
+        ready_bytes = payload.ready_bytes
+        volleys = max(1, round((ready_bytes - start) / (lanes * self._piece_bytes)))
+        even_bytes = (ready_bytes - start) // (lanes * volleys) + BLOCK_BYTES - 1
+        volley, end = [], start
+        for channel, connection in free:
+            tuning = connection.tuning
+            # A little more than its window takes, or that would never grow.
+            most_bytes = int(min(even_bytes, tuning.room_bytes() + BLOCK_BYTES))
+            piece = Piece(
+                payload.ticket, end, end_of_piece(end, most_bytes, ready_bytes, size_bytes)
+            )
+            if piece.end == end:
+                break
+            channel.count(piece.end - end)
+            tuning.limit_backlog(4 * _LARGEST_PIECE_BYTES)
+            tuning.limit_rate(share_bytes_s * (1 if speed.has_overrun else SLACK), share_bytes_s)
+            volley.append((connection, piece))
+            end = piece.end
+        self._link.book(sender, end - start)
+        self._write(payload, volley)
+        for connection, piece in volley:  # which is free again once it holds less than half of this
+            connection.tuning.limit_backlog(2 * max(piece.end - piece.start, BLOCK_BYTES))
+        return end
+
+    def _write(self, payload: _Payload, volley: list[tuple[TlsSocket, Piece]]) -> None:
+        """No lane can go on from the middle of a piece."""
+        parts = list[tuple[TlsSocket, memoryview]]()
+        for connection, piece in volley:
+            body = payload.data[piece.start : piece.end]
+            parts.append((connection, memoryview(piece.head + body[:SHIFT_BYTES])))
+            parts.append((connection, body[SHIFT_BYTES:]))
+        counts, self._wrote_s = TlsSocket.write_each(parts), time.monotonic()
+        for (connection, part), done_bytes in zip(parts, counts, strict=True):
+            while done_bytes < len(part) or not connection.flush_for(TURN_MS):
+                if count := connection.write_for(part[done_bytes:], TURN_MS):
+                    done_bytes, self._wrote_s = done_bytes + count, time.monotonic()
+                elif payload.is_given_up:
+                    raise OSError("a pass has ended in the middle of a piece")
+                self._require_progress()
 
     def _require_progress(self) -> None:
         self._require_unbroken()

@@ -8,6 +8,7 @@ node can use many cores. All failures are `OSError`s.
 import contextlib
 import socket
 import threading
+from collections.abc import Iterator, Sequence
 from typing import Literal
 
 from splitledger.errors import BadInputError
@@ -16,6 +17,7 @@ from splitledger.identity.credentials import Credentials, copied_to_memory
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.release import WIRE_LABEL
 from splitledger.threads import Threads
+from splitledger.transport import session as sessions
 from splitledger.transport.session import Session, Sessions, sessions_with
 from splitledger.transport.tuning import Tuning
 
@@ -109,7 +111,7 @@ class TlsSocket:
         return not self.is_pumping and self._session.flush()
 
     def read_for(self, buffer: memoryview, for_ms: int) -> int:
-        """This and the next two are for whoever has the connection while `is_pumping` is set."""
+        """This and the next four are for whoever has the connection while `is_pumping` is set."""
         with self._pump_lock:
             return self._session.read_into(buffer, for_ms)
 
@@ -122,6 +124,28 @@ class TlsSocket:
             if not self._session.flush():
                 self._session.write(b"", for_ms)
             return self._session.flush()
+
+    @staticmethod
+    def read_each(parts: Sequence[tuple["TlsSocket", memoryview]], for_ms: int) -> list[int]:
+        with TlsSocket._locked([connection for connection, _ in parts]):
+            return sessions.read_each([(each._session, into) for each, into in parts], for_ms)
+
+    @staticmethod
+    def write_each(parts: Sequence[tuple["TlsSocket", Buffer]]) -> list[int]:
+        with TlsSocket._locked([connection for connection, _ in parts]):
+            return sessions.write_each([(each._session, data) for each, data in parts])
+
+    @staticmethod
+    @contextlib.contextmanager
+    def _locked(connections: list["TlsSocket"]) -> Iterator[None]:
+        locks = {each._pump_lock: None for each in connections}
+        for lock in locks:
+            lock.acquire()
+        try:
+            yield
+        finally:
+            for lock in locks:
+                lock.release()
 
     async def pump(self, direction: Direction, buffer: memoryview) -> int:
         """Like `read_into` or `write`, on a thread that waits for the socket for one turn."""

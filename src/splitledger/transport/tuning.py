@@ -33,9 +33,9 @@ class Tuning:
         self._is_window_open = False
         self._renewed_s = time.monotonic()
         self.is_busy = False  # it had packets on their way at the last look
-        self.has_a_link = True
+        self._has_a_link = True
         with contextlib.suppress(OSError):  # it is broken, as its first use will find
-            self.has_a_link = not is_local(plain)
+            self._has_a_link = not is_local(plain)
 
     def limit_backlog(self, size_bytes: int) -> None:
         """Has the kernel take no more than this beyond what it has put on the wire."""
@@ -79,6 +79,8 @@ class Tuning:
 
         `usual_bytes_s` is what the connection is to carry in the long run.
         """
+        if not self._has_a_link:  # and so no queue to keep short
+            return
         limit = int(bytes_s) if bytes_s < _NO_LIMIT_BYTES_S else 0
         with contextlib.suppress(OSError):  # it is closed, or this kernel cannot
             if limit != self._bytes_s:

@@ -146,7 +146,11 @@ class Computing:
         if not cut.may_weigh(studies, size_bytes):
             raise DeclinedError("forbidden")
         room = self._model.room(size_bytes)
-        arriving = self._model.arriving(room, weights) if room and weights else None
+        arriving = (
+            self._model.arriving(room, weights)
+            if room and weights and announced.pool is not None
+            else None
+        )
         with granted.hospitals_turn():
             activations = await granted.payloads.receive(announced.pool, size_bytes, room, arriving)
         if len(cut.split(activations)) != studies:

@@ -172,8 +172,7 @@ class Passes:
             raise DeclinedError("forbidden")
         await self._check_submission(hospital, submission)
         self._proposals.open(submission, granted_ahead_s)
-        # The job lasts as long as the hospital that has the most steps left.
-        granted.payloads.rank = -self._log.state.accounts[hospital].batches.left
+        granted.payloads.rank = granted.claim.rank
         return announced, submission
 
     def _while_open(self, step: StepId) -> contextlib.AbstractAsyncContextManager[None]:
