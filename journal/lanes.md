@@ -1,0 +1,78 @@
+# Pieces on a pool of lanes
+
+**The problem.** A payload travelled in 8 equal [stripes](stripes.md). It waited for its unluckiest lane, it could not begin before all of
+it had been computed, and each stripe was a conversation with a thread of its own. The hospital paced both directions, so a server's downloads
+crowded each other. Passes that score or rebuild had one connection.
+
+**The design.** A hospital and a server have one pool of up to 16 lanes in each direction. A payload is cut into pieces, which take any free lane.
+
+| part | where |
+|---|---|
+| pieces, and which of them a payload may take | `protocol/pieces.py` |
+| finding a path's or a link's speed, and sharing it by rank | `protocol/speeds.py`, `transport/link.py` |
+| one blocking call for each payload at each end | `transport/{pools,outgoing,incoming}.py`, with `read_each` and `write_each` in `session.c` |
+| opening, naming and closing pools | `hospital/lanes.py`, `trunk/passes/lanes.py` |
+| the egress record's lines for parts | `Outlet.send_in_pieces` in `hospital/boundary.py` |
+
+STATE
+
+## What failed
+
+All figures are from `python -m benchmarks.links` with CUBIC, packets of 1,500 bytes and 20 ms of queue, on an AMD EPYC without AVX-512.
+**Each is one run.** In this section four runs shared a machine, with 8 of its 32 threads each.
+
+### One round of Python for each piece (907fc111, 74f13277)
+
+The first form chose a lane, booked the link and wrote one piece of 256 or 512 KiB at a time.
+
+| steps a second | 0.4.0 | first form (907fc111) | stripes with the new credits | second form, with them (74f13277) |
+|---|---|---|---|---|
+| 4.6 Gbit/s, 20 ms | 13.0 | 7.0 | 14.1 | 9.9 |
+| the same with 2 ms of queue | 9.1 | 6.8 | 11.4 | 8.9 |
+| the same beside two neighbours, with 20 ms of queue | 11.9 | | 11.8 | 8.5 |
+| 10 Gbit/s, 20 ms | 17.0 | 8.4 | | 12.3 |
+| 1 Gbit/s, 80 ms | 5.5 | 2.3 | 4.9 | 4.5 |
+| 1 Gbit/s, 20 ms, 0.1% loss (plain TCP: 2.2) | | 1.4 | 0.7 | 1.2 |
+| 100 Mbit/s, 40 ms, 0.1% loss (0.70) | | 0.62 | | |
+| 25 Mbit/s, 80 ms, 0.1% loss (0.18) | | 0.15 | | |
+
+- **One thread for making and sending.** The bottom and the digest took 18 ms of that thread, TLS 15 and Python 8, where the wire needs 30. The second
+  form makes on a thread of its own.
+- **Python's lock.** Writing a payload took 12 ms of processor time, and 27 to 41 ms on the clock. We put that down to the lock, which each piece gave
+  up and had to get back. The hospital's update, which only competes for it, took 17 ms and not 6. Hence the volleys.
+- **Lanes within one machine.** With one lane and pieces of 2 MiB, 40 hospitals and 16 servers made 126 steps a second at 216 CPU ms each, against 142 at 196
+  with whole payloads. That job is short of processors, so hiding work behind the wire gains it nothing. Payloads there stay whole.
+
+### A pace, a window, or neither
+
+The window let a path have its speed times its shortest round trip and 2 ms on the way, by TCP's own count, and had no pace. All three are of the first form.
+
+| steps a second at 4.6 Gbit/s and 20 ms | 20 ms of queue | 2 ms of queue |
+|---|---|---|
+| neither | 9.3 | 3.8 |
+| a window | 8.3 | 5.8 |
+| **a pace** | 7.0 | **6.8** |
+
+A payload begins on an idle path, so a window lets a whole round trip's bytes out at once. Only a pace keeps a short queue from overflowing.
+
+### Estimates that went wrong
+
+These showed in a print of each round's pace beside what arrived, on a busy machine.
+
+| the estimate | what happened |
+|---|---|
+| the upper quartile of the last 12 rounds with 1.5 ms of queue | A busy host delays packets by more. It sank from 1,000 to 450 Mbit/s in 5 s. |
+| a rest lowers it whenever less than the pace arrives | The rate was capped at the pace, so each rest took 3% off. |
+| the median of 7 looks, and the best such round | Acknowledgements that come in bunches made it 1,250 on a link of 1,000. |
+| gains that double up to 2, or stay at 1.5 until a queue shows | At 80 ms the queue overflows before it shows. CUBIC's windows were then down to 76 packets. |
+| no pace until five looks have been made | The slow start of 16 new lanes lost 590 packets. The first round now has two short looks. |
+| the link's pace counts from the start | It began at 111 Mbit/s, and took 10 s to reach 1,200. It now counts only once the link has been full. |
+
+## The rules
+
+- If one lane fails, its whole pool is closed, as nobody knows which pieces were lost. That costs the steps of that hospital which are on it.
+- A payload that is given up in the middle of a piece closes its pool too. Filling the piece up could complete a payload with false bytes.
+- No block of a payload may come twice, or a peer could change bytes after they were checked.
+- Lanes take nothing of a server's budget. A session holds up to 256 KiB only while the kernel refuses a piece, and no further volley is begun until then.
+- A server takes its link to be as fast inward as outward, since it can only measure what it sends.
+- Behind a proxy, TCP's counters are those of the way to the proxy. A hospital's uploads are then hardly paced. We did not measure that.
