@@ -49,6 +49,7 @@ class Look(NamedTuple):
 class Speed:
     def __init__(self) -> None:
         self.bytes_s = 0.0  # until a round has ended
+        self.round_trip_s = 0.0
         self.full_s = -math.inf  # when it was last found full
         self._gain, self._resting = LEAST_GAIN, 0
         self._rates = collections.deque[float](maxlen=_LATELY)
@@ -94,7 +95,8 @@ class Speed:
         is_lossy = sum(look.lost_bytes for look in looks) > LOST_SHARE * arrived_bytes
         has_queue = min(look.queue_s for look in looks[len(looks) // 2 :]) > QUEUE_S
         if is_full := (is_lossy or has_queue) and statistics.median(limits) > 0:
-            self.full_s = at_s
+            self.round_trip_s = 0.0
+        self.full_s = at_s
         has_grown = bytes_s > (self.bytes_s + self.pace_bytes_s) / 2
         if self._resting:
             self._rest(bytes_s, is_full, is_lossy)
@@ -104,7 +106,8 @@ class Speed:
         if not (is_full and self._resting and self.bytes_s):
             self._rates.append(bytes_s)
             self.bytes_s = max(self.bytes_s, sorted(self._rates)[-2:][0])
-        unnoticed_s = min(looks[-1].round_trip_s + sum(spans_s), _BURST_BYTES / self.bytes_s)
+        self.round_trip_s = looks[-1].round_trip_s
+        unnoticed_s = min(self.round_trip_s + sum(spans_s), _BURST_BYTES / self.bytes_s)
         gain = LEAST_GAIN if self.has_overrun else max(1 + RISKED_S / unnoticed_s, LEAST_GAIN)
         if has_grown and not (self._resting or is_lossy or looks[-1].queue_s > QUEUE_S / 2):
             gain = max(gain, 2 * self._gain - 1)

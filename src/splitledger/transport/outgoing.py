@@ -1,12 +1,15 @@
 """The end of a pool that sends.
 
-A payload's thread sends a *volley* at a time: a piece on each free lane, which the kernel spaces so
-that together they keep the pace. The first payload that has anything ready has the lanes, so one
-that is slow to make holds up no other. Activations are made on a second thread, as that takes as
-long as encrypting them, and one thread that did both could not fill a fast link (journal/lanes.md).
+A payload's thread sends a *volley* at a time: a piece on each of a few lanes, which the kernel
+spaces so that together they keep the pace. Further lanes take what their windows leave over.
+
+The first payload that has anything ready has the lanes, so one that is slow to make holds up no
+other. Activations are made on a second thread, as that takes as long as encrypting them, and one
+thread that did both could not fill a fast link (journal/lanes.md).
 """
 
 import asyncio
+import math
 import select
 import threading
 import time
@@ -26,6 +29,8 @@ from splitledger.transport.tls import PUMPS, TlsSocket
 VOLLEY_S = 0.008  # of the path's time
 # Times its share of the pace, a lane may go to make up for slower lanes, or for a late volley.
 SLACK = 1.33
+# The kernel wakes each millisecond for each lane that it paces, so a volley takes as few as will do.
+FEWEST_LANES, WINDOW_BYTES = 4, 3 << 19  # that one is to keep on its way
 LEAST_PIECE_BYTES, _LARGEST_PIECE_BYTES = 1 << 16, 1 << 20  # unless its lane's window is smaller
 FIRST_PART = (
     4  # this part of a payload is cleared by itself, and after that twice as much each time
@@ -134,7 +139,7 @@ class Outgoing(TlsPool):
         try:
             while sent_bytes < size_bytes and not payload.is_given_up:
                 self._require_unbroken()
-                wanted_bytes = min(size_bytes, sent_bytes + len(self._lanes) * self._piece_bytes)
+                wanted_bytes = min(size_bytes, sent_bytes + self._width * self._piece_bytes)
                 if making and payload.ready_bytes < wanted_bytes:
                     self._note_ready(sender, False)
                     payload.ready_bytes = next(making)
@@ -166,23 +171,33 @@ class Outgoing(TlsPool):
             return self._changed.wait_for(is_first, TURN_MS / 1000)
 
     @property
+    def _width(self) -> int:
+        speed, lanes = self._path.speed, len(self._lanes)
+        if not speed.bytes_s:
+            return lanes
+        windows = math.ceil(speed.bytes_s * speed.round_trip_s / WINDOW_BYTES)
+        return min(max(windows, FEWEST_LANES), lanes)
+
+    @property
     def _piece_bytes(self) -> int:
-        share_bytes = self._path.speed.pace_bytes_s * VOLLEY_S / len(self._lanes)
+        share_bytes = self._path.speed.pace_bytes_s * VOLLEY_S / self._width
         least_bytes = min(LEAST_PIECE_BYTES, max(16 * share_bytes, BLOCK_BYTES))  # on a thin link
         return int(min(max(share_bytes, least_bytes), _LARGEST_PIECE_BYTES))
 
     def _send_volley(self, payload: _Payload, sender: Sender, start: int) -> int:
         """Returns how much of the payload has now been sent."""
-        free = [self._lanes[number] for number, _ in self._writable.poll(TURN_MS)]
+        free = [self._lanes[number] for number, _ in sorted(self._writable.poll(TURN_MS))]
         if not free:
             self._require_progress()
             return start
-        speed, size_bytes, lanes = self._path.speed, len(payload.data), len(self._lanes)
+        speed, size_bytes, lanes = self._path.speed, len(payload.data), self._width
         share_bytes_s = speed.pace_bytes_s / lanes
         # What is ready is spread evenly over whole volleys, so that the lanes end together.
         ready_bytes = payload.ready_bytes
         volleys = max(1, round((ready_bytes - start) / (lanes * self._piece_bytes)))
-        even_bytes = (ready_bytes - start) // (lanes * volleys) + BLOCK_BYTES - 1
+        even_bytes = (
+            math.ceil((ready_bytes - start) / (lanes * volleys * BLOCK_BYTES)) * BLOCK_BYTES
+        )
         volley, end = [], start
         for channel, connection in free:
             tuning = connection.tuning
@@ -191,7 +206,7 @@ class Outgoing(TlsPool):
             piece = Piece(
                 payload.ticket, end, end_of_piece(end, most_bytes, ready_bytes, size_bytes)
             )
-            if piece.end == end:
+            if piece.end == end or end - start >= lanes * even_bytes:
                 break
             channel.count(piece.end - end)
             tuning.limit_backlog(4 * _LARGEST_PIECE_BYTES)
