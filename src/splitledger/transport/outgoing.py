@@ -29,7 +29,7 @@ from splitledger.transport.tls import PUMPS, TlsSocket
 VOLLEY_S = 0.008  # of the path's time
 # Times its share of the pace, a lane may go to make up for slower lanes, or for a late volley.
 SLACK = 1.33
-# The kernel wakes each millisecond for each lane that it paces, so a volley takes as few as will do.
+# The kernel wakes each millisecond for each lane that it paces, so a volley takes only a few.
 FEWEST_LANES, WINDOW_BYTES = 4, 3 << 19  # that one is to keep on its way
 LEAST_PIECE_BYTES, _LARGEST_PIECE_BYTES = 1 << 16, 1 << 20  # unless its lane's window is smaller
 FIRST_PART = (
