@@ -12,7 +12,8 @@ From then on the lane carries only pieces and keepalives, in that direction. A p
 the `ticket` of its pass's `Grant`, and with its place in the payload. The pass's own conversation
 names the pool, and carries `Activations` and `ActivationGradient` without a payload.
 
-A payload travels whole, in its own conversation, if it is small or no pool could be opened.
+A payload travels whole, in its own conversation, if it is small, if no pool could be opened, or if
+both ends are on one machine.
 """
 
 import struct
