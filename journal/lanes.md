@@ -14,7 +14,36 @@ crowded each other. Passes that score or rebuild had one connection.
 | opening, naming and closing pools | `hospital/lanes.py`, `trunk/passes/lanes.py` |
 | the egress record's lines for parts | `Outlet.send_in_pieces` in `hospital/boundary.py` |
 
-STATE
+Payloads within one machine, and those below 1 MiB, still travel whole in their pass's own conversation.
+
+## Where it stands
+
+**No target is met, and it has not been shown to be as quick as the stripes that it replaces.** The first two forms were slower. The present
+form sends *volleys*: one call in C writes a piece on each of a few lanes, and the kernel spaces them.
+
+These runs had 4 cores of a very busy machine, on which the same code varies by a fifth. Each figure is one run.
+
+| steps a second | stripes | volleys on all 16 lanes | on 8 | on 4 | on as few as their windows allow |
+|---|---|---|---|---|---|
+| 4.6 Gbit/s, 20 ms, short of cores | 10.4, 11.0 | 8.0 | | | 9.8, 11.3 |
+| 1 Gbit/s, 20 ms | 5.4 | 5.9 | 6.3 | 6.9 | 6.1 |
+| 1 Gbit/s, 80 ms | 4.9 | 2.8 | | | 4.4 |
+| 1 Gbit/s, 20 ms, 0.1% loss | | 1.8 | | | 1.9 |
+
+The kernel wakes each millisecond for each lane that it paces, so more lanes mean smaller bursts and more of them. At 1 Gbit/s, a run's time in
+interrupts was 4.5 s with 16 lanes, 3.4 s with 8 and 2.0 s with 4. Hence the last column.
+
+### What comes next
+
+1. Time it against the stripes on a quiet machine, three times in turn: `python -m benchmarks.links --mbit-s 4600 --round-trip-ms 20 splitledger splitledger:COMMIT`,
+   and with `--queue-ms 2`, `--neighbours 2` and `--loss-percent 0.1`. Thin links have been measured only in the first form, and BBR not at all.
+2. Two tests of `tests/simulation/test_thin_servers.py` fail: the cut between two zones, and thin links at `23`. They have whole payloads. Seeds 0 to 4 gave
+   gaps of 3.5 to 5.4 s and 3.4 to 8.0 s, where 5 are allowed. Without this change they gave 4.6 to 5.3 s and 3.4 to 6.2 s.
+3. At 80 ms the slow start of new lanes still overflows a queue of 20 ms, and CUBIC needs seconds to recover. A first pace could come from the handshakes, or from another path.
+4. One thread encrypts a payload in 10 to 14 ms on this processor, which is all that 10 Gbit/s allow. A volley could be shared between two threads.
+5. No measurement shows what sharing a server's link by rank gains, or whether `link_bytes_s`, which now spaces the grants, is right.
+6. The independent audit runs within one machine, and so sees no pieces. `tests/faults/test_pieces.py` holds them to the egress record. `make promises` has not been run.
+7. `crowding.py`, `threads.py` and `tuning.py` remain, and the source has grown by about 1,100 lines where it was to shrink.
 
 ## What failed
 
@@ -73,6 +102,6 @@ These showed in a print of each round's pace beside what arrived, on a busy mach
 - If one lane fails, its whole pool is closed, as nobody knows which pieces were lost. That costs the steps of that hospital which are on it.
 - A payload that is given up in the middle of a piece closes its pool too. Filling the piece up could complete a payload with false bytes.
 - No block of a payload may come twice, or a peer could change bytes after they were checked.
-- Lanes take nothing of a server's budget. A session holds up to 256 KiB only while the kernel refuses a piece, and no further volley is begun until then.
+- Lanes take nothing of a server's budget. A lane holds up to 256 KiB while the kernel refuses its piece, and no further volley is begun meanwhile. So a pool can hold 4 MiB that no budget counts.
 - A server takes its link to be as fast inward as outward, since it can only measure what it sends.
 - Behind a proxy, TCP's counters are those of the way to the proxy. A hospital's uploads are then hardly paced. We did not measure that.
