@@ -18,8 +18,29 @@ Payloads within one machine, and those below 1 MiB, still travel whole in their 
 
 ## Where it stands
 
-**No target is met, and it has not been shown to be as quick as the stripes that it replaces.** The first two forms were slower. The present
+**No target is met. On fast paths it makes 12% to 22% fewer steps than the stripes that it is to replace, so it is not ready.** It is quicker only where packets are lost. The first two forms were slower still. The present
 form sends *volleys*: one call in C writes a piece on each of a few lanes, and the kernel spaces them.
+
+These are from a quiet AMD EPYC without AVX-512, with CUBIC and 20 ms. The stripes (c37a928f) and the volleys ran side by side on 16 threads each. **Each is one run of 10 s.**
+
+| | steps/s: stripes | volleys | p50 and p99, ms: stripes | volleys | target for p50 |
+|---|---|---|---|---|---|
+| 4.6 Gbit/s | 15.9 | 14.1 | 246, 323 | 282, 362 | 170 |
+| the same with 2 ms of queue | 14.6 | 12.6 | 268, 374 | 310, 559 | |
+| 4.6 Gbit/s beside two neighbours | 13.0, and they 6.3 | 11.4, and they 5.0 | 304, 382 | 348, 465 | 200 |
+| 10 Gbit/s | 19.2 | 15.1 | 205, 248 | 264, 339 | 140 |
+
+| mean ms at 4.6 and at 10 Gbit/s | stripes | volleys |
+|---|---|---|
+| until the grant is taken | 18, 17 | 11, 9 |
+| until the kernel has the upload | 32, 18 | **59, 55** |
+| until the head's gradient has left | 52, 45 | 63, 57 |
+| until the download has come | 93, 71 | 87, 85 |
+| the rest | 56, 55 | 66, 58 |
+
+**What binds.** The upload takes about as long at either speed, so it is the hospital that limits it and not the wire. It is a chain of making in 32 tiles, up to three syncs of
+the egress record by way of the event loop, and TLS on one thread, where the stripes have eight. We have not measured which link of that chain costs most.
+The download does not gain from the faster link either, which points to the one thread.
 
 These runs had 4 cores of a very busy machine, on which the same code varies by a fifth. Each figure is one run.
 
@@ -35,12 +56,13 @@ interrupts was 4.5 s with 16 lanes, 3.4 s with 8 and 2.0 s with 4. Hence the las
 
 ### What comes next
 
-1. Time it against the stripes on a quiet machine, three times in turn: `python -m benchmarks.links --mbit-s 4600 --round-trip-ms 20 splitledger splitledger:COMMIT`,
+1. Find what the upload waits for. The hook in dce2647c has the switches: `nostream()` makes the activations before the grant, with one line in the egress record,
+   and `sys.setswitchinterval(0.0005)` tests Python's lock. Neither has been run. Then time it against the stripes on a quiet machine, three times in turn: `python -m benchmarks.links --mbit-s 4600 --round-trip-ms 20 splitledger splitledger:COMMIT`,
    and with `--queue-ms 2`, `--neighbours 2` and `--loss-percent 0.1`. Thin links have been measured only in the first form, and BBR not at all.
 2. Two tests of `tests/simulation/test_thin_servers.py` fail: the cut between two zones, and thin links at `23`. They have whole payloads. Seeds 0 to 4 gave
    gaps of 3.5 to 5.4 s and 3.4 to 8.0 s, where 5 are allowed. Without this change they gave 4.6 to 5.3 s and 3.4 to 6.2 s.
 3. At 80 ms the slow start of new lanes still overflows a queue of 20 ms, and CUBIC needs seconds to recover. A first pace could come from the handshakes, or from another path.
-4. One thread encrypts a payload in 10 to 14 ms on this processor, which is all that 10 Gbit/s allow. A volley could be shared between two threads.
+4. One thread encrypts a payload in 10 to 14 ms on this processor, which is all that 10 Gbit/s allow. Share a volley between two to four threads inside `write_each` and `read_each`. This is the likeliest gain.
 5. No measurement shows what sharing a server's link by rank gains, or whether `link_bytes_s`, which now spaces the grants, is right.
 6. The independent audit runs within one machine, and so sees no pieces. `tests/faults/test_pieces.py` holds them to the egress record. `make promises` has not been run.
 7. `crowding.py`, `threads.py` and `tuning.py` remain, and the source has grown by about 1,100 lines where it was to shrink.
