@@ -1,0 +1,217 @@
+"""The end of a pool that receives.
+
+Each payload that is being received has a thread, and one of those at a time is the *reader*. It
+puts each piece straight into its payload's memory, whichever that is. It leaves off once its own
+payload has grown, to compute with that, and another thread may read meanwhile.
+
+A lane waits at a piece whose payload is expected but has no memory yet. Any other piece is of a
+pass that has been given up, and is dropped.
+"""
+
+import os
+import select
+import threading
+import time
+import weakref
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from splitledger.config.timing import timing
+from splitledger.protocol.models import Arriving
+from splitledger.protocol.pieces import HEAD_BYTES, KEEPALIVE, Assembly, Piece, PieceError
+from splitledger.protocol.ports import LinkError
+from splitledger.transport.channel import MAX_PAYLOAD_BYTES, TlsChannel
+from splitledger.transport.pools import TURN_MS, TlsPool
+from splitledger.transport.tls import PUMPS, TlsSocket
+
+_TELL_BYTES = 1 << 19  # `Arriving` is told of so much at least
+_REST_MS = 2  # for which the reader waits for the rest of a piece, while other lanes may have more
+_MOST_KEEPALIVES = 4096  # in a row, beyond those that the time since the last piece accounts for
+_DROPPED = memoryview(bytearray(1 << 16))  # which nobody reads
+
+
+@dataclass(eq=False)
+class _Payload:
+    ticket: int
+    into: memoryview | None  # until its pass has let go
+    assembly: Assembly
+    is_given_up: bool = False
+
+
+@dataclass(eq=False)
+class _Lane:
+    channel: TlsChannel
+    connection: TlsSocket
+    unread: bytes  # that came with its opening
+    heard_s: float
+    head: bytes = b""
+    piece: Piece | None = None  # from its head to its end
+    payload: _Payload | None = None  # once the piece has been let in
+    done_bytes: int = 0  # of the piece
+    may_have_more: bool = True  # in TLS, which no poll sees
+    keepalives: int = 0
+
+    def read(self, into: memoryview, for_ms: int = 0) -> int:
+        if count := min(len(into), len(self.unread)):
+            into[:count], self.unread = self.unread[:count], self.unread[count:]
+            return count
+        if count := self.connection.read_for(into, for_ms):
+            self.heard_s = time.monotonic()
+        self.may_have_more = count == len(into)
+        return count
+
+
+class Incoming(TlsPool):
+    def __init__(
+        self, is_trusted: Callable[[TlsChannel], bool], is_expected: Callable[[int], bool]
+    ) -> None:
+        super().__init__(is_trusted)
+        self._is_expected = is_expected
+        self._lanes: dict[int, _Lane] = {}
+        self._payloads: dict[int, _Payload] = {}
+        self._changed = threading.Condition()
+        self._has_a_reader = False
+        self._filling: _Payload | None = None  # whose memory the reader is writing to
+        self._moved_s = 0.0  # when the last byte of a piece came, or a payload was first awaited
+        self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)  # which wakes the reader
+        weakref.finalize(self, os.close, self._bell)
+        self._readable = select.poll()
+        self._readable.register(self._bell, select.POLLIN)
+
+    def receive(
+        self, ticket: int, into: memoryview, arriving: Arriving | None = None
+    ) -> Awaitable[None]:
+        return self._receive(ticket, into, arriving)
+
+    async def _receive(self, ticket: int, into: memoryview, arriving: Arriving | None) -> None:
+        def give_up() -> None:
+            with self._changed:
+                payload.is_given_up = True
+                self._changed.notify_all()
+            os.eventfd_write(self._bell, 1)
+
+        if ticket in self._payloads:
+            raise LinkError("two passes have been given one ticket")
+        payload = _Payload(ticket, into.cast("B"), Assembly(into.nbytes))
+        await PUMPS.run(self._gather, payload, into.nbytes, arriving, give_up=give_up)
+
+    def _add(self, channel: TlsChannel, connection: TlsSocket, unread: bytes) -> None:
+        connection.tuning.open_window()
+        lane = _Lane(channel, connection, unread, time.monotonic())
+        self._lanes = self._lanes | {connection.fileno(): lane}  # as a reader may have the old
+        self._readable.register(connection.fileno(), select.POLLIN)
+
+    def _gather(self, payload: _Payload, size_bytes: int, arriving: Arriving | None) -> None:
+        with self._changed:
+            if self._payloads.setdefault(payload.ticket, payload) is not payload:
+                raise LinkError("two passes have been given one ticket")
+            self._moved_s = time.monotonic()
+        os.eventfd_write(self._bell, 1)
+        try:
+            whole_bytes = 0
+            while whole_bytes < size_bytes:
+                wanted = min(whole_bytes + _TELL_BYTES, size_bytes) if arriving else size_bytes
+                self._until_come(payload, wanted)
+                if payload.is_given_up:
+                    return
+                whole_bytes = payload.assembly.whole_bytes
+                if arriving:
+                    arriving(whole_bytes)
+        finally:
+            with self._changed:
+                del self._payloads[payload.ticket]
+                payload.into = None
+                self._changed.wait_for(lambda: self._filling is not payload)
+
+    def _until_come(self, payload: _Payload, size_bytes: int) -> None:
+        def is_over() -> bool:
+            return payload.is_given_up or payload.assembly.whole_bytes >= size_bytes
+
+        with self._changed:
+            self._changed.wait_for(lambda: is_over() or not self._has_a_reader)
+            if is_over():
+                return
+            self._has_a_reader = True
+        try:
+            while not is_over():
+                with self._closing_on_failure():
+                    self._read_lanes()
+        finally:
+            with self._changed:
+                self._has_a_reader = False
+                self._changed.notify_all()
+
+    def _read_lanes(self) -> None:
+        """Reads a piece at most from each lane that has anything, the earliest piece first."""
+        lanes = self._lanes
+        is_pending = any(lane.may_have_more and not self._waits(lane) for lane in lanes.values())
+        for number, lane in lanes.items():
+            if lane.piece and not lane.payload:
+                self._readable.register(number, 0 if self._waits(lane) else select.POLLIN)
+        for number, events in self._readable.poll(0 if is_pending else TURN_MS):
+            if number == self._bell:
+                os.eventfd_read(number)
+            elif lane := lanes.get(number):
+                lane.may_have_more = True
+                if not events & select.POLLIN:
+                    raise OSError("the peer has hung up")
+        for lane in (ready := [each for each in lanes.values() if each.may_have_more]):
+            if not lane.piece:
+                self._read_head(lane)
+        for lane in sorted((each for each in ready if each.piece), key=lambda each: each.piece):
+            if not self._waits(lane):
+                self._read_body(lane)
+        self._require_heard()
+
+    def _waits(self, lane: _Lane) -> bool:
+        if not lane.piece or lane.payload or lane.done_bytes:
+            return False
+        return self._is_expected(lane.piece.ticket) and lane.piece.ticket not in self._payloads
+
+    def _read_head(self, lane: _Lane) -> None:
+        more = memoryview(bytearray(HEAD_BYTES - len(lane.head)))
+        count = lane.read(more)
+        lane.head = (lane.head + more[:count]).lstrip(KEEPALIVE)
+        if len(lane.head) == HEAD_BYTES:
+            lane.piece, lane.head, lane.done_bytes = Piece.of(lane.head), b"", 0
+            if lane.piece.end > MAX_PAYLOAD_BYTES:
+                raise PieceError("an oversized piece")
+            lane.channel.count(lane.piece.end - lane.piece.start)
+
+    def _read_body(self, lane: _Lane) -> None:
+        assert (piece := lane.piece)
+        with self._changed:
+            if not (lane.payload or lane.done_bytes) and piece.ticket in self._payloads:
+                self._payloads[piece.ticket].assembly.begin(piece)
+                lane.payload = self._payloads[piece.ticket]
+            self._filling = payload = lane.payload
+            if payload and payload.into is not None:
+                left = payload.into[piece.start + lane.done_bytes : piece.end]
+            else:
+                left = _DROPPED[: piece.end - piece.start - lane.done_bytes]
+        count = 0
+        try:
+            count = lane.read(left, _REST_MS)
+        finally:
+            del left
+            lane.done_bytes += count
+            with self._changed:
+                self._filling = None
+                if count:
+                    self._moved_s = time.monotonic()
+                if piece.start + lane.done_bytes == piece.end:
+                    lane.piece = lane.payload = None
+                    if payload:
+                        payload.assembly.end(piece)
+                self._changed.notify_all()
+
+    def _require_heard(self) -> None:
+        """A lane that is cut loses its pieces without a word, while the others' keepalives go on.
+
+        On a thin link keepalives are lost beside a payload, so no lane is judged while one moves.
+        """
+        patience_s = 2 * timing().silence_s
+        if (since_s := time.monotonic() - patience_s) > self._moved_s:
+            lanes = [lane for lane in self._lanes.values() if not self._waits(lane)]
+            if any(lane.heard_s < since_s and not lane.may_have_more for lane in lanes):
+                raise OSError(f"a lane has been silent for {patience_s:g} s")
