@@ -31,6 +31,7 @@ from splitledger.trunk import process as trunk_process
 from splitledger.trunk.aggregation.versions import FAN_OUT
 from splitledger.trunk.forks import ForkedTrunk
 from splitledger.trunk.passes.admission import Admission, Granted
+from splitledger.trunk.passes.lanes import Lanes
 from splitledger.trunk.server import ServerPorts
 
 T = TypeVar("T")
@@ -97,7 +98,8 @@ class Server:
         limit_bytes = bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, len(self._served))
         self.bytes_for_passes = limit_bytes
         whole_passes = Budget(limit_bytes, 1.0, job.in_flight, pass_bytes, room_bytes=pass_bytes)
-        self._admission = Admission(whole_passes, job.usual_lease_s)
+        lanes = Lanes(self._ports.network)
+        self._admission = Admission(whole_passes, job.usual_lease_s, lanes=lanes)
         self._credits = asyncio.Semaphore(math.ceil(FULL * _pick(handed, int)))
         self._sums: collections.deque[tuple[int, bytes]] = collections.deque(maxlen=256)
         self._changed = Signal()

@@ -103,7 +103,7 @@ class Attempts:
                 await self._computing.until_voted(attempt, own, activations, exchange, crossing)
         except TimeoutError:
             raise DeclinedError("lease-expired") from None
-        self._servers.vacate(granted.server, crossing.were_slow, crossing.stripes > 0)
+        self._servers.vacate(granted.server, crossing.were_slow, exchange.has_lanes)
         self._grants.note_vote(attempt.step.id.sequence)
         with self._waits.on("the ledger to decide a step"):
             async with exchange.bounded(attempt.lease_s):

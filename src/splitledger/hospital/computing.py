@@ -44,23 +44,15 @@ class Computing:
         step, link = work.step, self._link
         exchange.of_studies(self._job.batch_studies(step.id.hospital, step.batch))
         crossing.size_bytes = len(activations.data)
-
-        async def take_its_turn() -> None:
-            await link.until_its_turn(crossing)
-            exchange.pace(crossing.up_pace.bytes_s, link.queue_s)
-
         submission = self._store.signer.signed(Submission(step, self._store.state.position))
-        await exchange.upload(activations, take_its_turn, submission)
-        link.note_sent(crossing)
-        features = await exchange.features()
+        await exchange.upload(activations, submission)
         link.note_uploaded(crossing, exchange.upload_s)
+        features = await exchange.features()
         with declined_if_non_finite():
             turning_s = now_s()
             feature_gradient = await self._workers.run(own.turn, features)
             head_s = now_s() - turning_s
-            async with self._link.downlink(crossing):
-                bytes_s = crossing.down_pace.bytes_s
-                activation_gradient = await exchange.turn_back(feature_gradient, bytes_s)
+            activation_gradient = await exchange.turn_back(feature_gradient)
             link.note_downloaded(crossing, exchange.download_s, is_empty=not activation_gradient)
             downloaded_s = now_s()
             gradient = await self._workers.run(own.finish, activation_gradient)

@@ -175,20 +175,17 @@ class Grants:
         state, link, lease_s = self._state, self._link, self._lease_s()
         async with contextlib.AsyncExitStack() as conversation:
             exchange = await conversation.enter_async_context(self._boundary.step_at(server))
-            crossing = link.plan(0 if exchange.is_local else self._boundary.lanes.most_stripes)
+            crossing = link.plan()
             ask = Ask(
                 Ticket(state.incarnation, next(self._tickets) % MOST_NUMBER),
                 state.position,
                 may_move,
                 as_asked(lease_s),
                 microseconds(crossing.cycle_s),
-                crossing.stripes,
             )
-            exchange.pace(0, link.queue_s)
             asked_s = now_s()
             async with exchange.bounded(lease_s):
                 if redirect := await exchange.ask(ask):
                     return redirect
-            crossing.stripes = exchange.stripes
             link.note_ask(now_s() - asked_s)
             return Granted(server, exchange, crossing, lease_s, now_s(), conversation.pop_all())

@@ -165,7 +165,7 @@ class Hospital:
         network.learn(state.addresses)
         self._servers = servers = Servers(network, ports.chance)
         self.boundary = boundary = Boundary(
-            name, network, ports.egress, model.cut, job.usual_lease_s, policy, job.batch_size
+            name, network, ports.egress, model.cut, job.usual_lease_s, policy
         )
         boundary.seen = lambda: (state.position, state.chain_hash)
         boundary.does_without = job.disks.prune_unmirrored and not ports.mirror

@@ -14,9 +14,9 @@ import threading
 import time
 import weakref
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
-from splitledger.config.timing import timing
+from splitledger.config.timing import KEEPALIVE_S, SERVER_SILENCE_S, timing
 from splitledger.protocol.models import Arriving
 from splitledger.protocol.pieces import HEAD_BYTES, KEEPALIVE, Assembly, Piece, PieceError
 from splitledger.protocol.ports import LinkError
@@ -26,7 +26,6 @@ from splitledger.transport.tls import PUMPS, TlsSocket
 
 _TELL_BYTES = 1 << 19  # `Arriving` is told of so much at least
 _REST_MS = 2  # for which the reader waits for the rest of a piece, while other lanes may have more
-_MOST_KEEPALIVES = 4096  # in a row, beyond those that the time since the last piece accounts for
 _DROPPED = memoryview(bytearray(1 << 16))  # which nobody reads
 
 
@@ -43,12 +42,14 @@ class _Lane:
     channel: TlsChannel
     connection: TlsSocket
     unread: bytes  # that came with its opening
-    heard_s: float
+    opened_s: float = field(default_factory=time.monotonic)
+    heard_s: float = field(default_factory=time.monotonic)
     head: bytes = b""
     piece: Piece | None = None  # from its head to its end
     payload: _Payload | None = None  # once the piece has been let in
     done_bytes: int = 0  # of the piece
     may_have_more: bool = True  # in TLS, which no poll sees
+    is_watched: bool = False
     keepalives: int = 0
 
     def read(self, into: memoryview, for_ms: int = 0) -> int:
@@ -78,28 +79,22 @@ class Incoming(TlsPool):
         self._readable = select.poll()
         self._readable.register(self._bell, select.POLLIN)
 
-    def receive(
+    async def receive(
         self, ticket: int, into: memoryview, arriving: Arriving | None = None
-    ) -> Awaitable[None]:
-        return self._receive(ticket, into, arriving)
-
-    async def _receive(self, ticket: int, into: memoryview, arriving: Arriving | None) -> None:
+    ) -> None:
         def give_up() -> None:
             with self._changed:
                 payload.is_given_up = True
                 self._changed.notify_all()
             os.eventfd_write(self._bell, 1)
 
-        if ticket in self._payloads:
-            raise LinkError("two passes have been given one ticket")
         payload = _Payload(ticket, into.cast("B"), Assembly(into.nbytes))
         await PUMPS.run(self._gather, payload, into.nbytes, arriving, give_up=give_up)
 
     def _add(self, channel: TlsChannel, connection: TlsSocket, unread: bytes) -> None:
         connection.tuning.open_window()
-        lane = _Lane(channel, connection, unread, time.monotonic())
+        lane = _Lane(channel, connection, unread)
         self._lanes = self._lanes | {connection.fileno(): lane}  # as a reader may have the old
-        self._readable.register(connection.fileno(), select.POLLIN)
 
     def _gather(self, payload: _Payload, size_bytes: int, arriving: Arriving | None) -> None:
         with self._changed:
@@ -144,23 +139,24 @@ class Incoming(TlsPool):
     def _read_lanes(self) -> None:
         """Reads a piece at most from each lane that has anything, the earliest piece first."""
         lanes = self._lanes
-        is_pending = any(lane.may_have_more and not self._waits(lane) for lane in lanes.values())
         for number, lane in lanes.items():
-            if lane.piece and not lane.payload:
-                self._readable.register(number, 0 if self._waits(lane) else select.POLLIN)
+            if lane.is_watched == self._waits(lane):
+                lane.is_watched = not lane.is_watched
+                self._readable.register(number, select.POLLIN if lane.is_watched else 0)
+        is_pending = any(lane.is_watched and lane.may_have_more for lane in lanes.values())
         for number, events in self._readable.poll(0 if is_pending else TURN_MS):
             if number == self._bell:
                 os.eventfd_read(number)
-            elif lane := lanes.get(number):
-                lane.may_have_more = True
+            else:
+                lanes[number].may_have_more = True
                 if not events & select.POLLIN:
                     raise OSError("the peer has hung up")
         for lane in (ready := [each for each in lanes.values() if each.may_have_more]):
             if not lane.piece:
                 self._read_head(lane)
-        for lane in sorted((each for each in ready if each.piece), key=lambda each: each.piece):
-            if not self._waits(lane):
-                self._read_body(lane)
+        for lane in sorted(ready, key=lambda each: each.piece or ()):
+            if lane.piece and not self._waits(lane):
+                self._read_body(lane, lane.piece)
         self._require_heard()
 
     def _waits(self, lane: _Lane) -> bool:
@@ -170,16 +166,18 @@ class Incoming(TlsPool):
 
     def _read_head(self, lane: _Lane) -> None:
         more = memoryview(bytearray(HEAD_BYTES - len(lane.head)))
-        count = lane.read(more)
-        lane.head = (lane.head + more[:count]).lstrip(KEEPALIVE)
+        come = lane.head + more[: lane.read(more)]
+        lane.head = come.lstrip(KEEPALIVE)
+        lane.keepalives += len(come) - len(lane.head)
+        if lane.keepalives > (time.monotonic() - lane.opened_s + SERVER_SILENCE_S) / KEEPALIVE_S:
+            raise PieceError("nothing but keepalives")
         if len(lane.head) == HEAD_BYTES:
             lane.piece, lane.head, lane.done_bytes = Piece.of(lane.head), b"", 0
             if lane.piece.end > MAX_PAYLOAD_BYTES:
                 raise PieceError("an oversized piece")
             lane.channel.count(lane.piece.end - lane.piece.start)
 
-    def _read_body(self, lane: _Lane) -> None:
-        assert (piece := lane.piece)
+    def _read_body(self, lane: _Lane, piece: Piece) -> None:
         with self._changed:
             if not (lane.payload or lane.done_bytes) and piece.ticket in self._payloads:
                 self._payloads[piece.ticket].assembly.begin(piece)
@@ -210,8 +208,15 @@ class Incoming(TlsPool):
 
         On a thin link keepalives are lost beside a payload, so no lane is judged while one moves.
         """
-        patience_s = 2 * timing().silence_s
-        if (since_s := time.monotonic() - patience_s) > self._moved_s:
-            lanes = [lane for lane in self._lanes.values() if not self._waits(lane)]
-            if any(lane.heard_s < since_s and not lane.may_have_more for lane in lanes):
-                raise OSError(f"a lane has been silent for {patience_s:g} s")
+        at_s, silence_s = time.monotonic(), timing().silence_s
+        if at_s - self._moved_s < silence_s:
+            return
+        lanes = [lane for lane in self._lanes.values() if not lane.may_have_more]
+        silences_s = [at_s - lane.heard_s for lane in lanes]
+        if len(lanes) == len(self._lanes) > 0 and min(silences_s) > silence_s:
+            # The peer may only be paused, which is borne as long as in its conversations.
+            self._moved_s = at_s
+            if min(silences_s) > lanes[0].channel.patience_s + silence_s:
+                raise OSError("they have all been silent")
+        elif min(at_s - self._moved_s, max(silences_s, default=0.0)) > 2 * silence_s:
+            raise OSError("one of them has been silent")

@@ -17,7 +17,7 @@ from dataclasses import dataclass, field
 from splitledger.protocol.speeds import Look, Speed, Timetable
 from splitledger.transport.tuning import Tuning
 
-_MOST_GAIN = 1.25  # of the link. Below that of two paths, so that they meet its pace and not a queue.
+_MOST_GAIN = 1.25  # of the link, so that two paths meet its pace before they meet a queue
 _THIN = 0.5  # of the link: a slower path cannot make up for lost time, and so goes first
 _DOUBLES_S = 20.0  # the speed that it tells of, while nothing shows that the link is still full
 

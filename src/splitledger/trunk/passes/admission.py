@@ -13,7 +13,7 @@ import logging
 import math
 import traceback
 from collections.abc import AsyncIterator, Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from splitledger.concurrency import Signal, now_s
 from splitledger.config.timing import MEMORY_WAIT_S, timing
@@ -29,7 +29,7 @@ from splitledger.protocol.messages import (
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Channel, DeclinedError
 from splitledger.protocol.steps import Reason
-from splitledger.trunk.passes.stripes import Whole
+from splitledger.trunk.passes.lanes import Lanes, Payloads
 
 log = logging.getLogger(__name__)
 
@@ -43,11 +43,11 @@ class Granted:
     channel: Channel
     expires_s: float
     claim: Claim
-    payloads: Whole
+    payloads: Payloads
 
-    async def announced(self, stripes: int = 0) -> Activations:
+    async def announced(self) -> Activations:
         """Sends the grant, and returns the message that precedes the activations."""
-        await self.channel.send(Grant(stripes))
+        await self.channel.send(Grant(self.payloads.ticket))
         reach("trunk.granted")
         with self.hospitals_turn():
             return await self.channel.receive(Activations)
@@ -76,6 +76,7 @@ class Admission:
     _is_for_the_slow: Callable[[], bool] = bool
     _site_share: Callable[[], float] = lambda: 1.0
     _is_alone: Callable[[], bool] = bool
+    lanes: Lanes = field(kw_only=True)
 
     def __post_init__(self) -> None:
         self._changed = Signal()
@@ -123,13 +124,10 @@ class Admission:
         return max(self._usual_lease_s + timing().reclaim_s, MEMORY_WAIT_S)
 
     @contextlib.asynccontextmanager
-    async def admit(
-        self, channel: Channel, stripes_bytes: int = 0, lease_s: float | None = None
-    ) -> AsyncIterator[Granted]:
+    async def admit(self, channel: Channel, lease_s: float | None = None) -> AsyncIterator[Granted]:
         """Waits for a room, and holds it for the block. Only a step has `lease_s`."""
         budget = self.budget
-        size_bytes = budget.room_bytes + stripes_bytes
-        claim = Claim(channel.peer, size_bytes, channel.silent_s, lease_s, asked_s=now_s())
+        claim = Claim(channel.peer, budget.room_bytes, channel.silent_s, lease_s, asked_s=now_s())
         if not budget.may_ask(channel.peer, now_s()):
             raise DeclinedError("no-room")
         budget.waiting.append(claim)
@@ -143,7 +141,8 @@ class Admission:
                 expires_s = now_s() + (lease_s or math.inf)
                 if claim in self._deadlines and not deadline.expired():
                     deadline.reschedule(expires_s if lease_s else None)
-                yield Granted(channel, expires_s, claim, Whole(channel))
+                with self.lanes.payloads(channel) as payloads:
+                    yield Granted(channel, expires_s, claim, payloads)
         except BaseException as error:
             _free_buffers(error)
             if isinstance(error, TimeoutError):

@@ -32,7 +32,7 @@ from splitledger.protocol.ports import (
     Workers,
     declined_if_non_finite,
 )
-from splitledger.protocol.steps import Step, microseconds
+from splitledger.protocol.steps import Step
 from splitledger.trunk.aggregation.versions import Served, Versions
 from splitledger.trunk.passes.admission import Admission, Granted
 from splitledger.trunk.passes.saving import Kept, Saving
@@ -126,7 +126,7 @@ class Computing:
             raise DeclinedError("forbidden")
         room = self._model.room(size_bytes)
         with granted.hospitals_turn():
-            activations = await granted.payloads.receive(size_bytes, room)
+            activations = await granted.payloads.receive(announced.pool, size_bytes, room, None)
         if len(cut.split(activations)) != studies:
             raise DeclinedError("forbidden")
         reach("trunk.received")
@@ -140,15 +140,15 @@ class Computing:
         self, granted: Granted, served: Served, activations: Buffer, studies: int
     ) -> tuple[Gradients, float]:
         """Returns the gradients and the norm of the trunk's. The pass then has a workspace."""
-        channel, said = granted.channel, Features(microseconds(granted.payloads.upload_s))
+        channel = granted.channel
         # This list has the only reference to the graph, so emptying it frees the workspace.
         graph = [await self._forward(granted, served, activations)]
         granted.claim.drop_graph, features = graph.clear, graph[0].features
         try:
             with granted.hospitals_turn():
-                await channel.send(said, features)
+                await channel.send(Features(), features)
                 reach("trunk.forwarded")
-                granted.payloads.wish = await channel.receive(FeatureGradient)
+                granted.payloads.answer_on((await channel.receive(FeatureGradient)).pool)
                 pulled = await channel.receive_payload(studies * self._model.cut.feature_bytes)
         finally:
             granted.claim.drop_graph = None

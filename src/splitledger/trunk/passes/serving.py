@@ -53,7 +53,6 @@ from splitledger.trunk.passes.retired import RetiredHospitals
 from splitledger.trunk.passes.saving import Saving
 from splitledger.trunk.passes.shares import Shares
 from splitledger.trunk.passes.statistics import Statistics
-from splitledger.trunk.passes.stripes import Stripes
 from splitledger.trunk.passes.watch import Watch
 
 log = logging.getLogger(__name__)
@@ -70,7 +69,6 @@ class Passes:
     _proposals: Proposals
     _shares: Shares
     _statistics: Statistics
-    _stripes: Stripes
     _watch: Watch
     _computing: Computing
     _lease_s: float | None  # the job's
@@ -151,13 +149,11 @@ class Passes:
         A hospital may hang up instead, if it has no step for the grant. That costs no entry. On a
         cut link it cannot, and has no step to have refused either, so its silence counts instead.
         """
-        hospital, stripes = channel.peer, min(ask.stripes, self._stripes.most)
-        stripes_bytes = stripes * self._stripes.each_bytes
-        admitting = self._admission.admit(channel, stripes_bytes, self._lease_s or ask.lease_s)
+        hospital = channel.peer
+        admitting = self._admission.admit(channel, self._lease_s or ask.lease_s)
         granted = await memory.enter_async_context(admitting)
         granted_ahead_s = day_ahead_s()
         self._require_in_touch()
-        granted.payloads = memory.enter_context(self._stripes.expected(channel, ask, stripes))
         # On a thin link, its keepalives may wait behind the payloads of its other steps.
         queue_s = min(LONGEST_QUEUE_S, (self._log.state.in_flight - 1) * ask.cycle_us / 1e6)
         patience_s = timing().silence_s + queue_s
@@ -165,7 +161,7 @@ class Passes:
             self._while_open(_last_step_of(hospital, ask)),
             self._watch.declining("hospital-silent", lambda: channel.silent_s() >= patience_s),
         ):
-            announced = await granted.announced(stripes)
+            announced = await granted.announced()
         if not (submission := announced.submission):
             raise DeclinedError("forbidden")
         await self._check_submission(hospital, submission)

@@ -1,0 +1,189 @@
+"""Opens and closes the hospital's pools of lanes (`protocol/pieces.py`).
+
+This is a part of `boundary.py`, which alone uses the pools, and only for payloads that it records.
+The head of a piece holds nothing but the server's own ticket and the piece's place.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from dataclasses import dataclass, field
+from typing import Generic, TypeVar
+
+from splitledger.concurrency import Signal, now_s, race, stop
+from splitledger.config.timing import FEWER_LANES_S, LONGEST_QUEUE_S, POOL_IDLE_S
+from splitledger.protocol import pieces
+from splitledger.protocol.messages import Done, Lane
+from splitledger.protocol.ports import Channel, Incoming, LinkError, Network, Outgoing, Pool
+
+log = logging.getLogger(__name__)
+
+P = TypeVar("P", bound=Pool)
+
+
+@dataclass(eq=False)
+class Opened(Generic[P]):
+    """A pool, from the moment when its lanes are dialled."""
+
+    name: int
+    pool: P
+    lanes: int
+    accepted: int = 0  # lanes
+    passes: int = 0  # that hold it
+    is_retired: bool = False  # no further pass takes it
+    changed: Signal = field(default_factory=Signal)
+
+    def let_go(self) -> None:
+        self.passes -= 1
+        self.changed.notify()
+
+    def retire(self) -> None:
+        self.is_retired = True
+        self.changed.notify()
+
+    async def is_usable(self) -> bool:
+        """Waits until its lanes have all been accepted, or one has failed."""
+        await self.changed.until(lambda: self.accepted == self.lanes or not self.pool.is_open)
+        return self.pool.is_open
+
+
+class Stopwatch:
+    """Times the payloads of one direction, without their wait behind the one before."""
+
+    def __init__(self) -> None:
+        self.last_s = 0.0
+        self._ended_s = -math.inf
+
+    def note_end(self, began_s: float) -> float:
+        self.last_s, self._ended_s = now_s() - max(began_s, self._ended_s), now_s()
+        return self.last_s
+
+
+class Lanes:
+    def __init__(self, network: Network, send: Callable[[Channel, Lane], Awaitable[None]]) -> None:
+        """`send` records a message and sends it."""
+        self._expected: set[tuple[str, int]] = set()  # the server and ticket of each download
+        self.uploads, self.downloads = Stopwatch(), Stopwatch()
+        self.uplink = asyncio.Lock()  # for payloads that travel whole, which no pool spaces
+        self._network, self._send = network, send
+        self._up: dict[str, Opened[Outgoing]] = {}
+        self._down: dict[str, Opened[Incoming]] = {}
+        self._keepers: set[asyncio.Task[None]] = set()
+        self._fewer: dict[str, tuple[int, float]] = {}  # lanes to a server, and until when
+
+    @property
+    def crossing_s(self) -> float:
+        """For how long the last two payloads were on their way."""
+        return self.uploads.last_s + self.downloads.last_s
+
+    @property
+    def queue_s(self) -> float:
+        """How long a keepalive may wait, as a thin link can lose it until a payload has ended."""
+        return min(max(self.uploads.last_s, self.downloads.last_s), LONGEST_QUEUE_S)
+
+    async def aclose(self) -> None:
+        """Closes the pools, which outlast the passes that opened them."""
+        await stop(*self._keepers)
+
+    def up(self, channel: Channel, ticket: int, size_bytes: int) -> Opened[Outgoing] | None:
+        """Returns the pool for a payload of this size, which the caller must `let_go` of."""
+        lane = Lane(ticket, is_up=True)
+        return self._pool(self._up, self._network.outgoing, channel, lane, size_bytes)
+
+    def down(self, channel: Channel, ticket: int, size_bytes: int) -> Opened[Incoming] | None:
+        def new() -> Incoming:
+            return self._network.incoming(lambda ticket: (server, ticket) in self._expected)
+
+        server = channel.peer
+        return self._pool(self._down, new, channel, Lane(ticket, is_up=False), size_bytes)
+
+    @contextlib.contextmanager
+    def expecting(self, server: str, ticket: int) -> Iterator[None]:
+        """Keeps the pieces of this download, even if they come before it is being received."""
+        self._expected.add((server, ticket))
+        try:
+            yield
+        finally:
+            self._expected.discard((server, ticket))
+
+    @contextlib.asynccontextmanager
+    async def dial(self, server: str, lanes: int = 0) -> AsyncIterator[Channel]:
+        """Dials a server, for one of so many `lanes` or for any other conversation.
+
+        If a lane cannot be opened, pools have half as many for a while. So they have if no
+        connection can be opened beside live lanes, as those may have used up a proxy's limit.
+        """
+        async with contextlib.AsyncExitStack() as conversation:
+            try:
+                dialling = self._network.dial(server, "lane" if lanes else "")
+                channel = await conversation.enter_async_context(dialling)
+            except LinkError as error:
+                if not lanes and (live := self._up.get(server)) and live.pool.is_open:
+                    lanes = live.lanes
+                if lanes > 1 and lanes // 2 < self._most_lanes(server):
+                    log.warning("opens fewer connections for a while: %s", error)
+                    self._fewer[server] = lanes // 2, now_s() + FEWER_LANES_S
+                    for opened in self._up.get(server), self._down.get(server):
+                        if opened:
+                            opened.retire()
+                raise
+            yield channel
+
+    def _most_lanes(self, server: str) -> int:
+        fewer, until_s = self._fewer.get(server, (0, -math.inf))
+        return fewer if now_s() < until_s else pieces.MOST_LANES
+
+    def _pool(
+        self,
+        pools: dict[str, Opened[P]],
+        new: Callable[[], P],
+        channel: Channel,
+        lane: Lane,
+        size_bytes: int,
+    ) -> Opened[P] | None:
+        server, most = channel.peer, self._most_lanes(channel.peer)
+        # With one lane at most, the passes' own connections would carry more.
+        if not (lanes := min(size_bytes // pieces.LANE_BYTES, most)) or most < 2:
+            return None
+        lanes, opened = 1 if channel.is_local else lanes, pools.get(server)
+        if opened and (not opened.pool.is_open or opened.pool.is_worn or lanes >= 2 * opened.lanes):
+            opened.retire()
+        if not opened or opened.is_retired:
+            pools[server] = opened = Opened(lane.pool, new(), lanes)
+            self._keepers.add(keeper := asyncio.create_task(self._keep(server, opened, lane)))
+            keeper.add_done_callback(self._keepers.discard)
+        opened.passes += 1
+        opened.changed.notify()
+        return opened
+
+    async def _keep(self, server: str, opened: Opened[P], lane: Lane) -> None:
+        async def carry() -> None:
+            async with self.dial(server, opened.lanes) as channel:
+                channel.bear(self.queue_s)
+                await self._send(channel, lane)
+                await channel.receive(Done)
+                opened.accepted += 1
+                opened.changed.notify()
+                await opened.pool.carry(channel)
+                raise _ClosedError
+
+        async def until_unused() -> None:
+            changed = opened.changed
+            while await changed.until(lambda: opened.passes or opened.is_retired, POOL_IDLE_S):
+                if not opened.passes:
+                    return
+                await changed.until(lambda: not opened.passes)
+
+        try:
+            await race(until_unused(), *(carry() for _ in range(opened.lanes)))
+        except Exception as error:  # nobody awaits this task, and a pass meets any lasting cause
+            log.debug("its lanes to %s have ended: %r", server, error)
+        finally:
+            opened.pool.close()
+            opened.retire()
+
+
+class _ClosedError(Exception):
+    """Makes a lane's conversation hang up."""
