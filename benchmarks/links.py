@@ -114,8 +114,7 @@ def train_with(module: str, ends: Ends, home: Path, words: str, given: argparse.
 
 
 def train(ends: Ends, home: Path, version: str, given: argparse.Namespace) -> str:
-    checkout = Path(version or ROOT).resolve()
-    source = str((checkout if (checkout / "src").is_dir() else source_of(version)) / "src")
+    source = str((source_of(version) if version else ROOT) / "src")
     traces = [home / f"steps-{number}.jsonl" for number in range(1 + given.neighbours)]
     provide_kits(home, source, given)
 

@@ -23,7 +23,7 @@ TIMED = {*GAPS_S, "C4", "C6", "C7", "L3", "L5", "L18", "L19", "L20"}  # each ask
 LOSSES = ("wipe", "rollback", "damage", "rewind", "stranded", "scratch", "destroy")
 SMALL = {
     "Ask",
-    "Listen",
+    "Lane",
     "Recompute",
     "Vote",
     "Follow",
@@ -307,7 +307,7 @@ def boundary(job):
                 5 << 10
                 if kind in SMALL
                 else job.job["cut_bytes"]
-                if kind in ("Activations", "FeatureGradient")
+                if kind in ("Activations", "ActivationsPart", "FeatureGradient")
                 else -1
             )
             yield (

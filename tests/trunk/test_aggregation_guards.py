@@ -556,7 +556,10 @@ async def test_passes_whose_versions_were_pushed_out_do_not_queue_with_their_mem
     states, versions, fetch = [INITIAL], versions_of(server), server.replicas.fetch
     for _ in range(12):
         states.append(another_closes(server, states[-1]))
-    admission, can_fetch = Admission(Budget(12, 1.0, 1, 1, 1), 10.0), asyncio.Event()
+    admission, can_fetch = (
+        Admission(Budget(12, 1.0, 1, 1, 1), 10.0, lanes=mock.MagicMock()),
+        asyncio.Event(),
+    )
     other = mock.Mock()
     computing = Computing(other, admission, versions, other, other, other, None)
     parts = admission, versions, other, other, mock.MagicMock(), mock.AsyncMock(), other, other

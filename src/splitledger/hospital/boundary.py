@@ -26,7 +26,7 @@ from splitledger.concurrency import now_s, race, stop
 from splitledger.config.policy import Policy
 from splitledger.config.timing import LONGEST_CONVERSATION_S, RETRY_SOON_S
 from splitledger.errors import BadInputError, FatalError
-from splitledger.hospital.lanes import Lanes, Opened
+from splitledger.hospital.lanes import Lanes, Opened, Way
 from splitledger.protocol import ports
 from splitledger.protocol.entries import (
     ROUNDED_TO,
@@ -279,6 +279,7 @@ class Exchange:
         self._up: Opened[ports.Outgoing] | None = None
         self._down: Opened[Incoming] | None = None
         self._held, self._comes_back = held, False
+        self._turn = held.push_async_exit(contextlib.AsyncExitStack())  # of a whole payload
         self._answer: asyncio.Task[Message] | None = None  # to activations that travel in pieces
         self.upload_s = self.download_s = 0.0  # on the link, without any wait for it
         # What the server says that it read and computed, once the pass has turned back.
@@ -333,20 +334,20 @@ class Exchange:
             if opened:
                 self._held.callback(opened.let_go)
         if up and await up.is_usable():
-            message, began_s = Activations(spared_bytes, submission, up.name), now_s()
+            message = Activations(spared_bytes, submission, up.name)
             sending = self._outlet.send_in_pieces(up.pool, self._ticket, message, activations)
             await self._explained(self._unless_answered(sending))
         else:
             parcel = (
                 activations if isinstance(activations, Parcel) else await activations.finished()
             )
-            began_s = now_s()
-            async with contextlib.AsyncExitStack() as uplink:
-                turn = functools.partial(uplink.enter_async_context, lanes.uplink)
-                message = Activations(spared_bytes, submission)
-                await self._outlet.send(message, parcel, None if self._channel.is_local else turn)
-        self.upload_s = lanes.uploads.note_end(began_s)
+            turn = functools.partial(self._take_turn, lanes.uploads)
+            await self._outlet.send(Activations(spared_bytes, submission), parcel, turn)
         reach("hospital.uploaded")
+
+    async def _take_turn(self, way: Way) -> None:
+        if not self._channel.is_local:
+            await self._turn.enter_async_context(way.turn())
 
     async def _unless_answered(self, sending: Coroutine[Any, Any, None]) -> None:
         """Listens to the server meanwhile, which may end the pass, or fall silent."""
@@ -382,7 +383,9 @@ class Exchange:
         return answer
 
     async def features(self) -> memoryview:
-        await self._answered(Features)
+        is_in_pieces, said = bool(self._answer), await self._answered(Features)
+        self.upload_s = self._lanes.uploads.note(said.upload_us / 1e6, is_in_pieces)
+        await self._turn.aclose()
         return await self._channel.receive_payload(self._studies * self._cut.feature_bytes)
 
     async def measured(self) -> bytes:
@@ -413,13 +416,16 @@ class Exchange:
             finally:
                 await stop(receiving)
 
-        if self._down and await self._down.is_usable():
+        down = self._down if self._down and await self._down.is_usable() else None
+        if down:
             with self._lanes.expecting(self._channel.peer, ticket):
-                await self._explained(in_pieces(self._down))
+                await self._explained(in_pieces(down))
         else:
+            await self._take_turn(self._lanes.downloads)
             await turn_back()
             await self._channel.receive_payload(self._gradient_bytes, into)
-        self.download_s = self._lanes.downloads.note_end(began_s)
+        self.download_s = self._lanes.downloads.note(now_s() - began_s, bool(down))
+        await self._turn.aclose()
         reach("hospital.downloaded")
         return into
 

@@ -46,8 +46,8 @@ class Computing:
         crossing.size_bytes = len(activations.data)
         submission = self._store.signer.signed(Submission(step, self._store.state.position))
         await exchange.upload(activations, submission)
-        link.note_uploaded(crossing, exchange.upload_s)
         features = await exchange.features()
+        link.note_uploaded(crossing, exchange.upload_s)
         with declined_if_non_finite():
             turning_s = now_s()
             feature_gradient = await self._workers.run(own.turn, features)

@@ -49,24 +49,39 @@ class Opened(Generic[P]):
         return self.pool.is_open
 
 
-class Stopwatch:
-    """Times the payloads of one direction, without their wait behind the one before."""
+class Way:
+    """Times the payloads of one direction, and spaces those that travel whole, as no pool does."""
 
     def __init__(self) -> None:
         self.last_s = 0.0
-        self._ended_s = -math.inf
+        self._ended_s = self._free_s = -math.inf
+        self._line, self._changed = asyncio.Lock(), Signal()
 
-    def note_end(self, began_s: float) -> float:
-        self.last_s, self._ended_s = now_s() - max(began_s, self._ended_s), now_s()
+    def note(self, took_s: float, is_in_pieces: bool) -> float:
+        """Returns a payload's time, less that for which it waited in a pool for the one before."""
+        self.last_s = min(took_s, now_s() - self._ended_s) if is_in_pieces else took_s
+        self._ended_s = now_s()
         return self.last_s
+
+    @contextlib.asynccontextmanager
+    async def turn(self) -> AsyncIterator[None]:
+        """The next turn begins after the block, or after as long as the last payload took."""
+        async with self._line:
+            await self._changed.until(lambda: now_s() >= self._free_s, max(0.0, self._free_s - now_s()))
+            self._free_s = own_s = now_s() + self.last_s
+        try:
+            yield
+        finally:
+            if self._free_s == own_s:
+                self._free_s = -math.inf
+                self._changed.notify()
 
 
 class Lanes:
     def __init__(self, network: Network, send: Callable[[Channel, Lane], Awaitable[None]]) -> None:
         """`send` records a message and sends it."""
         self._expected: set[tuple[str, int]] = set()  # the server and ticket of each download
-        self.uploads, self.downloads = Stopwatch(), Stopwatch()
-        self.uplink = asyncio.Lock()  # for payloads that travel whole, which no pool spaces
+        self.uploads, self.downloads = Way(), Way()
         self._network, self._send = network, send
         self._up: dict[str, Opened[Outgoing]] = {}
         self._down: dict[str, Opened[Incoming]] = {}

@@ -145,7 +145,7 @@ class Lane(Tagged, frozen=True):
 
 
 class Features(Tagged, frozen=True):
-    pass
+    upload_us: Number = 0  # how long the activations took to arrive, from their message
 
 
 class FeatureGradient(Tagged, frozen=True):

@@ -7,13 +7,12 @@ every small message wait behind. So pieces are *paced*, and the pace follows wha
 - A rate says that the path is full only if packets also queued or were lost in numbers. Windows,
   a busy processor and stray losses thus never lower the pace.
 - Once the path is full the sender *rests* just below its speed, and then tries the least gain.
-- The speed is among the best rates at which the path was lately full, so it cannot sink below what
-  really arrives.
+- The speed falls only if the path stays full through a rest, and only to the best rates of that
+  rest. So it cannot sink below what really arrives.
 
 journal/lanes.md has what else was tried.
 """
 
-import collections
 import math
 import statistics
 from typing import NamedTuple
@@ -21,13 +20,12 @@ from typing import NamedTuple
 GAINS = 1.06, 1.12, 1.25, 1.5, 2.0
 RESTING_GAIN = 0.97
 RESTING_ROUNDS = 16
-QUEUE_S = 0.0015  # beyond the shortest round trip
+QUEUE_S = 0.004  # beyond the shortest round trip. A shorter queue shows itself by its losses.
 LOST_SHARE = 0.005
 LEAD_S = 0.003  # by which the first sender may be ahead of a timetable, or late and lose nothing
 _ROUND_LOOKS = 7  # whose median is its rate, since some fall on a payload's start or end
 _LOOK_BYTES = 1 << 18
 _SHORTEST_LOOK_S, _LONGEST_LOOK_S = 0.003, 0.05
-_REMEMBERED = 12  # rounds in which the path was full
 
 
 class Look(NamedTuple):
@@ -45,7 +43,7 @@ class Speed:
         self.full_s = -math.inf  # when it was last found full
         self._gains = [gain for gain in GAINS if gain <= most_gain]
         self._rung, self._resting = len(self._gains) - 1, 0
-        self._full_rates = collections.deque[float](maxlen=_REMEMBERED)
+        self._rested: list[tuple[float, bool]] = []  # each round's rate, and if the path was full
         self._round: list[tuple[float, Look, bool]] = []
         self._looked_s = self._counts_from_s = -math.inf
         self._was_arriving = False
@@ -76,32 +74,30 @@ class Speed:
         rates, looks, limits = zip(*self._round, strict=True)
         self._round.clear()
         bytes_s = min(statistics.median(rates), self.pace_bytes_s)
-        lost_bytes = sum(look.lost_bytes for look in looks)
-        is_crowded = looks[-1].queue_s > QUEUE_S or lost_bytes > LOST_SHARE * sum(
-            look.arrived_bytes for look in looks
-        )
-        is_full = is_crowded and statistics.median(limits) > 0
+        arrived_bytes = sum(look.arrived_bytes for look in looks)
+        is_lossy = sum(look.lost_bytes for look in looks) > LOST_SHARE * arrived_bytes
+        has_queue = min(look.queue_s for look in looks[_ROUND_LOOKS // 2 :]) > QUEUE_S
+        if is_full := (is_lossy or has_queue) and statistics.median(limits) > 0:
+            self.full_s = at_s
         if self._resting:
-            self._resting -= 1
-            is_full = is_full and bytes_s < RESTING_GAIN * self.pace_bytes_s
+            self._rest(bytes_s, is_full)
         elif bytes_s > self.bytes_s * (1 + (self._gains[self._rung] - 1) / 2):
             self._rung = min(self._rung + 1, len(self._gains) - 1)
-            self._full_rates.clear()
-            is_full = False
         elif is_full:
             self._rung, self._resting = 0, RESTING_ROUNDS
         else:
             self._rung = max(self._rung - 1, 0)
-        if is_full:
-            if not self._full_rates:
-                self._full_rates.extend([self.bytes_s] * 2)  # so that one bad round changes nothing
-            self._full_rates.append(bytes_s)
-            self.bytes_s, self.full_s = (
-                sorted(self._full_rates)[len(self._full_rates) * 3 // 4],
-                at_s,
-            )
-        else:
-            self.bytes_s = max(self.bytes_s, bytes_s)
+        self.bytes_s = max(self.bytes_s, bytes_s)
+
+    def _rest(self, bytes_s: float, is_full: bool) -> None:
+        self._rested.append((bytes_s, is_full))
+        self._resting -= 1
+        if not self._resting:
+            rates, fulls = zip(*self._rested, strict=True)
+            self._rested.clear()
+            good_bytes_s = sorted(rates)[len(rates) * 3 // 4]
+            if 2 * sum(fulls) > len(fulls) and good_bytes_s < self.bytes_s * RESTING_GAIN:
+                self.bytes_s, self._resting = good_bytes_s, RESTING_ROUNDS
 
 
 class Timetable:

@@ -32,7 +32,7 @@ from splitledger.protocol.ports import (
     Workers,
     declined_if_non_finite,
 )
-from splitledger.protocol.steps import Step
+from splitledger.protocol.steps import Step, microseconds
 from splitledger.trunk.aggregation.versions import Served, Versions
 from splitledger.trunk.passes.admission import Admission, Granted
 from splitledger.trunk.passes.saving import Kept, Saving
@@ -114,7 +114,7 @@ class Computing:
         features = await self._compute(self._model.infer, served.weights, activations, statistics)
         self._admission.release_workspace(granted)
         with granted.hospitals_turn():
-            await granted.channel.send(Features(), features)
+            await granted.channel.send(Features(microseconds(granted.payloads.upload_s)), features)
 
     async def _receive_activations(
         self, granted: Granted, studies: int, announced: Activations | None = None
@@ -140,13 +140,13 @@ class Computing:
         self, granted: Granted, served: Served, activations: Buffer, studies: int
     ) -> tuple[Gradients, float]:
         """Returns the gradients and the norm of the trunk's. The pass then has a workspace."""
-        channel = granted.channel
+        channel, said = granted.channel, Features(microseconds(granted.payloads.upload_s))
         # This list has the only reference to the graph, so emptying it frees the workspace.
         graph = [await self._forward(granted, served, activations)]
         granted.claim.drop_graph, features = graph.clear, graph[0].features
         try:
             with granted.hospitals_turn():
-                await channel.send(Features(), features)
+                await channel.send(said, features)
                 reach("trunk.forwarded")
                 granted.payloads.answer_on((await channel.receive(FeatureGradient)).pool)
                 pulled = await channel.receive_payload(studies * self._model.cut.feature_bytes)

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from typing import Generic, TypeVar
 
 from splitledger.buffers import aligned_buffer
-from splitledger.concurrency import race
+from splitledger.concurrency import now_s, race
 from splitledger.protocol.messages import ActivationGradient, Done, Failure, Lane
 from splitledger.protocol.models import Arriving, Buffer, Making
 from splitledger.protocol.pieces import MOST_LANES
@@ -100,12 +100,14 @@ class Payloads:
     rank: float = 0.0  # of its download, where the lowest has the link first
     received_bytes: int = 0
     sent_bytes: int = 0
+    upload_s: float = 0.0
     _down: Outgoing | None = None
 
     async def receive(
         self, pool: int | None, size_bytes: int, room: memoryview | None, arriving: Arriving | None
     ) -> memoryview:
         channel, activations = self._channel, room or aligned_buffer(size_bytes)
+        began_s = now_s()
         try:
             if pool is None:
                 await channel.receive_payload(size_bytes, into=activations)
@@ -114,7 +116,7 @@ class Payloads:
                 await race(receiving, self._until_over())
         finally:
             self._site.expected.discard(self.ticket)
-        self.received_bytes = size_bytes
+        self.received_bytes, self.upload_s = size_bytes, now_s() - began_s
         return activations
 
     def answer_on(self, pool: int | None) -> None:
