@@ -138,5 +138,6 @@ def test_a_lane_that_fails_costs_no_lease_and_no_other_hospital_a_step(monkeypat
     with in_pieces(monkeypatch, hospitals=2) as (alliance, _):
         gap_s = longest_gap_s(alliance, "hospital-0", from_s=3, until_s=12)
         assert harmed and gap_s < 2 * timing().silence_s + 1
-        refused = outcomes(alliance).total() - outcomes(alliance)["saved"]
-        assert 1 <= refused <= alliance.shape.job.in_flight
+        refused = [it for it, its in alliance.oracle.replay.outcomes.items() if its.word != "saved"]
+        assert 1 <= len(refused) <= alliance.shape.job.in_flight
+        assert {step.hospital for step in refused} == {"hospital-0"}

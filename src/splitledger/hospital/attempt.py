@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from splitledger.concurrency import Signal, Waits
 from splitledger.config.job import Job
 from splitledger.config.timing import timing
-from splitledger.hospital.boundary import Parcel, begin_pass
+from splitledger.hospital.boundary import Unfinished, begin_step
 from splitledger.hospital.computing import Computing, Work
 from splitledger.hospital.grants import Granted, Grants
 from splitledger.hospital.home import HomeServer
@@ -59,7 +59,7 @@ class Attempts:
         try:
             with declined_if_non_finite():
                 begun = await self._workers.run(
-                    begin_pass, self._model, attempt.weights, attempt.step.batch
+                    begin_step, self._model, attempt.weights, attempt.step.batch
                 )
             await its_turn.wait()
             await self._through_trunk(attempt, *begun)
@@ -81,7 +81,7 @@ class Attempts:
         await self._home.propose(refuse, lambda: attempt.is_decided)
 
     async def _through_trunk(
-        self, attempt: Attempt, own: HospitalPass, activations: Parcel
+        self, attempt: Attempt, own: HospitalPass, activations: Unfinished
     ) -> None:
         attempt.next_may_ask.set()  # which takes effect only once this step is in the queue
         async with self._grants.taken(attempt.step.id.sequence) as granted:
@@ -95,7 +95,7 @@ class Attempts:
                 raise
 
     async def _until_decided(
-        self, attempt: Attempt, own: HospitalPass, activations: Parcel, granted: Granted
+        self, attempt: Attempt, own: HospitalPass, activations: Unfinished, granted: Granted
     ) -> None:
         exchange, crossing = granted.exchange, granted.crossing
         try:

@@ -12,6 +12,7 @@ and the digest so far.
 """
 
 import asyncio
+import collections
 import contextlib
 import functools
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator
@@ -80,7 +81,6 @@ from splitledger.protocol.ports import (
     LinkError,
     M,
     Network,
-    Workers,
 )
 from splitledger.protocol.rights import may_propose
 from splitledger.protocol.signatures import vouches_for
@@ -140,16 +140,17 @@ class Parcel:
 class Unfinished:
     """A step's activations, of which the thread that sends them makes the rest."""
 
-    def __init__(self, data: memoryview, making: Making, workers: Workers) -> None:
-        self.data, self.making, self._workers = data, self._digesting(making), workers
+    def __init__(self, data: memoryview, making: Making) -> None:
+        self.data, self.making = data, self._digesting(making)
         self._digests: dict[int, bytes] = {}  # of so many of its first bytes
 
     def part(self, size_bytes: int) -> Parcel:
         """`size_bytes` is one that `making` has yielded."""
         return Parcel(self.data[:size_bytes], self._digests[size_bytes])
 
-    async def finished(self) -> Parcel:
-        await self._workers.run(list, self.making)
+    def finished(self) -> Parcel:
+        """It blocks, so it is for a worker's thread."""
+        collections.deque(self.making, 0)
         return self.part(len(self.data))
 
     def _digesting(self, making: Making) -> Making:
@@ -158,6 +159,12 @@ class Unfinished:
             hasher.update(self.data[done_bytes:made_bytes])
             self._digests[done_bytes := made_bytes] = hasher.digest(DIGEST_BYTES)
             yield made_bytes
+
+
+def begin_step(model: HospitalModel, state: bytes, batch: int) -> tuple[HospitalPass, Unfinished]:
+    """Like `begin_pass`, but it leaves what it can to be computed behind the wire."""
+    own = model.begin(state, batch)
+    return own, Unfinished(*own.leaving())
 
 
 def begin_pass(model: HospitalModel, state: bytes, batch: int) -> tuple[HospitalPass, Parcel]:
@@ -278,7 +285,7 @@ class Exchange:
         self._ticket = 0  # that the server has given the pass
         self._up: Opened[ports.Outgoing] | None = None
         self._down: Opened[Incoming] | None = None
-        self._held, self._comes_back = held, False
+        self._held, self._comes_back, self._has_opened = held, False, False
         self._turn = held.push_async_exit(contextlib.AsyncExitStack())  # of a whole payload
         self._answer: asyncio.Task[Message] | None = None  # to activations that travel in pieces
         self.upload_s = self.download_s = 0.0  # on the link, without any wait for it
@@ -318,6 +325,20 @@ class Exchange:
         self._ticket = answer.ticket
         return None
 
+    async def open_lanes(self, activations: Buffer) -> bool:
+        """Returns whether these can travel in pieces. Only then may they be `Unfinished`."""
+        cut, sent_bytes, lanes = self._cut, memoryview(activations).nbytes, self._lanes
+        if not self._has_opened:
+            self._has_opened = True
+            self._gradient_bytes = cut.gradient_bytes(self._studies, sent_bytes) * self._comes_back
+            up = lanes.up(self._channel, self._ticket, sent_bytes)
+            self._down = lanes.down(self._channel, self._ticket, self._gradient_bytes)
+            for opened in up, self._down:
+                if opened:
+                    self._held.callback(opened.let_go)
+            self._up = up if up and await up.is_usable() else None
+        return bool(self._up)
+
     async def upload(
         self, activations: Parcel | Unfinished, submission: Submission | None = None
     ) -> None:
@@ -326,23 +347,16 @@ class Exchange:
         cut, sent_bytes, lanes = self._cut, memoryview(activations.data).nbytes, self._lanes
         if len(cut.split(activations.data)) != self._studies:
             raise _stopped(Activations)
-        self._gradient_bytes = cut.gradient_bytes(self._studies, sent_bytes) * self._comes_back
         spared_bytes = self._studies * cut.activation_bytes - sent_bytes
-        self._up = up = lanes.up(self._channel, self._ticket, sent_bytes)
-        self._down = lanes.down(self._channel, self._ticket, self._gradient_bytes)
-        for opened in up, self._down:
-            if opened:
-                self._held.callback(opened.let_go)
-        if up and await up.is_usable():
+        await self.open_lanes(activations.data)
+        if up := self._up:
             message = Activations(spared_bytes, submission, up.name)
             sending = self._outlet.send_in_pieces(up.pool, self._ticket, message, activations)
             await self._explained(self._unless_answered(sending))
         else:
-            parcel = (
-                activations if isinstance(activations, Parcel) else await activations.finished()
-            )
+            assert isinstance(activations, Parcel)
             turn = functools.partial(self._take_turn, lanes.uploads)
-            await self._outlet.send(Activations(spared_bytes, submission), parcel, turn)
+            await self._outlet.send(Activations(spared_bytes, submission), activations, turn)
         reach("hospital.uploaded")
 
     async def _take_turn(self, way: Way) -> None:

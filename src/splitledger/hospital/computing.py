@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from splitledger.concurrency import now_s, stop
 from splitledger.config.job import Job
-from splitledger.hospital.boundary import Exchange, Parcel
+from splitledger.hospital.boundary import Exchange, Unfinished
 from splitledger.hospital.link import Crossing, Link
 from splitledger.hospital.store import Store
 from splitledger.protocol.messages import Submission, Vote
@@ -37,7 +37,7 @@ class Computing:
         self,
         work: Work,
         own: HospitalPass,
-        activations: Parcel,
+        activations: Unfinished,
         exchange: Exchange,
         crossing: Crossing,
     ) -> None:
@@ -45,14 +45,16 @@ class Computing:
         exchange.of_studies(self._job.batch_studies(step.id.hospital, step.batch))
         crossing.size_bytes = len(activations.data)
         submission = self._store.signer.signed(Submission(step, self._store.state.position))
-        await exchange.upload(activations, submission)
+        is_streamed = await exchange.open_lanes(activations.data)
+        payload = activations if is_streamed else await self._workers.run(activations.finished)
+        await exchange.upload(payload, submission)
         features = await exchange.features()
         link.note_uploaded(crossing, exchange.upload_s)
         with declined_if_non_finite():
             turning_s = now_s()
             feature_gradient = await self._workers.run(own.turn, features)
             head_s = now_s() - turning_s
-            activation_gradient = await exchange.turn_back(feature_gradient)
+            activation_gradient = await exchange.turn_back(feature_gradient, own.arriving)
             link.note_downloaded(crossing, exchange.download_s, is_empty=not activation_gradient)
             downloaded_s = now_s()
             gradient = await self._workers.run(own.finish, activation_gradient)

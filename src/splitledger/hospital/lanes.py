@@ -67,7 +67,9 @@ class Way:
     async def turn(self) -> AsyncIterator[None]:
         """The next turn begins after the block, or after as long as the last payload took."""
         async with self._line:
-            await self._changed.until(lambda: now_s() >= self._free_s, max(0.0, self._free_s - now_s()))
+            await self._changed.until(
+                lambda: now_s() >= self._free_s, max(0.0, self._free_s - now_s())
+            )
             self._free_s = own_s = now_s() + self.last_s
         try:
             yield

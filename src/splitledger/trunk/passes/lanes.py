@@ -3,6 +3,7 @@
 A hospital can name only pools of its own, and a pool takes only pieces of that hospital's passes.
 """
 
+import asyncio
 import collections
 import contextlib
 import itertools
@@ -11,9 +12,9 @@ from dataclasses import dataclass
 from typing import Generic, TypeVar
 
 from splitledger.buffers import aligned_buffer
-from splitledger.concurrency import now_s, race
+from splitledger.concurrency import now_s, race, stop
 from splitledger.protocol.messages import ActivationGradient, Done, Failure, Lane
-from splitledger.protocol.models import Arriving, Buffer, Making
+from splitledger.protocol.models import Arriving, Leaving, Making
 from splitledger.protocol.pieces import MOST_LANES
 from splitledger.protocol.ports import (
     Channel,
@@ -102,9 +103,14 @@ class Payloads:
     sent_bytes: int = 0
     upload_s: float = 0.0
     _down: Outgoing | None = None
+    _leaving: asyncio.Task[None] | None = None
 
     async def receive(
-        self, pool: int | None, size_bytes: int, room: memoryview | None, arriving: Arriving | None
+        self,
+        pool: int | None,
+        size_bytes: int,
+        room: memoryview | None,
+        arriving: Arriving | None = None,
     ) -> memoryview:
         channel, activations = self._channel, room or aligned_buffer(size_bytes)
         began_s = now_s()
@@ -124,20 +130,28 @@ class Payloads:
             self._down = self._site.down.named(pool)
 
     @property
-    def can_stream(self) -> bool:
-        """Whether `stream` may begin the gradient before `send` has its message."""
-        return self._down is not None
+    def leaving(self) -> Leaving | None:
+        """Begins the gradient while it is still being made, and before `send` has its message."""
+        return self._begin if self._down else None
 
-    async def stream(self, gradient: Buffer, making: Making | None = None) -> None:
-        assert self._down
-        await self._down.send(self.ticket, gradient, making, self.rank)
-        self.sent_bytes = len(gradient)
-
-    async def send(self, said: ActivationGradient, gradient: Buffer) -> None:
+    async def send(self, said: ActivationGradient, gradient: memoryview) -> None:
         await self._channel.send(said, b"" if self._down else gradient)
-        if self._down and gradient:
-            await self.stream(gradient)
+        if self._down and gradient and not self._leaving:
+            self._begin(gradient)
+        if self._leaving:
+            await self._leaving
         self.sent_bytes = len(gradient)
+
+    async def aclose(self) -> None:
+        """Returns once nothing reads the gradient any more."""
+        if self._leaving:
+            leaving, self._leaving = self._leaving, None  # whose error may refer to that memory
+            await stop(leaving)
+
+    def _begin(self, gradient: memoryview, making: Making | None = None) -> None:
+        assert self._down
+        sending = self._down.send(self.ticket, gradient, making, self.rank)
+        self._leaving = asyncio.create_task(sending)
 
     async def _until_over(self) -> None:
         """Nothing else may come before the features, and a `Failure` raises."""
