@@ -1,6 +1,7 @@
 """Looks for marked studies and private weights in all that nodes send, and on the others' disks."""
 
 import asyncio
+import collections
 import contextlib
 import json
 import struct
@@ -8,6 +9,7 @@ import sys
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import psutil
 import pytest
@@ -123,14 +125,28 @@ def train(home: Path, how: str, *lines: str) -> tuple[set[str], set[str], set[st
     return marks.found_in((home / "wire").iterdir()), on_disks, listeners
 
 
-def whole_frames(stream: bytes) -> Iterator[bytes]:
-    """The payload of each, or its message if it has none."""
-    at = 0
-    while (at := stream.find(b"\1", at)) >= 0 and at + 9 <= len(stream):
+def whole_frames(stream: bytes, whole_bytes: int = 16 << 20) -> Iterator[bytes]:
+    """The payload of each, or its message if it has none. Of a lane, each full batch."""
+    at, payloads = 0, collections.defaultdict[int, bytes](bytes)
+    while at + 13 <= len(stream):
+        if not stream[at]:  # a keepalive
+            at += 1
+            continue
+        if stream[at] == 2:
+            ticket, start, end = struct.unpack_from("!III", stream, at + 1)
+            assert start == len(payloads[ticket])
+            at += 13 + end - start
+            payloads[ticket] += stream[at - (end - start) : at]
+            if at <= len(stream) and end == whole_bytes:
+                yield payloads.pop(ticket)
+            continue
         body_bytes, payload_bytes = struct.unpack_from("!II", stream, at + 1)
         at += 9 + body_bytes + payload_bytes
-        if at <= len(stream):
-            yield stream[at - (payload_bytes or body_bytes) : at]
+        if at > len(stream):
+            return
+        content = stream[at - (payload_bytes or body_bytes) : at]
+        if payload_bytes or msgspec.msgpack.decode(content)[0] != "Activations":
+            yield content
 
 
 def test_nothing_private_leaves_a_hospital_through_a_run_with_faults(tmp_path: Path) -> None:

@@ -25,9 +25,10 @@ RSS_SLACK_MIB = 256  # versions, sums and kernels, none of which grow with the l
 _STEP = r"\[\[H N N\] N\]"
 _STEPS = rf"\[({_STEP} ?){{0,64}}\]"
 _SAYINGS = re.compile(
-    rf"\[(Ask \[N N\] N N N N N|Recompute N N (True|False) (None|D) (True|False)"
-    rf"|Activations N (None|\[{_STEP} N S\])"
-    rf"|FeatureGradient None N|Vote {_STEP} N N D D S"
+    rf"\[(Ask \[N N\] N N N N|Lane N (True|False)"
+    r"|Recompute N N (True|False) (None|D) (True|False)"
+    rf"|Activations N (None|\[{_STEP} N S\]) (None|N)"
+    rf"|FeatureGradient (None|N)|Vote {_STEP} N N D D S"
     r"|Follow N N D (True|False)|AskRevoked \[N N N\]|AskSnapshots|Failure R"
     r"|Propose \[SettledPart N H N D (None|D) S D\] \[N D\] False"
     rf"|Propose \[(Refuse {_STEP} R|Part N H N D (None|D)|Waive H N (None|N) N"
@@ -121,6 +122,9 @@ def boundary(evidence: Evidence, reading: Reading, _):
     for life in evidence.lives_of("hospital"):
         for line in life.of("stray", "socket.listen", "socket.sendto", "socket.sendmsg"):
             yield f"{life.node} went round its connections: {line}"
+        for line in life.of("piece"):
+            if line["way"] == "sent" and line.get("of") != "Activations":
+                yield f"{life.node} sent a piece of no activations: {line}"
         for line in life.of("socket.bind"):
             if line["address"] != _IPV6_TRIAL:
                 yield f"{life.node} bound {line['address']}"
@@ -142,7 +146,10 @@ def boundary(evidence: Evidence, reading: Reading, _):
                 is_shared = shape == _SCORE and life.node in evidence.sharing
                 if is_shared and not evidence.job.training.keeps_best:  # so it names no studies
                     is_shared = frame["message"][1][5] == "00" * 16
-                if not (_SAYINGS.fullmatch(shape) or is_shared) or frame["size"] != size:
+                is_part = frame.get("is_torn") and frame["size"] <= (size or -1)
+                if not (_SAYINGS.fullmatch(shape) or is_shared) or (
+                    frame["size"] != size and not is_part
+                ):
                     yield f"{life.node} sent {frame['message']} with {frame['size']} bytes"
 
 
@@ -153,13 +160,15 @@ def numbers(evidence: Evidence, *_):
         tickets = sorted(ask["message"][1][1] for ask in life.frames("sent", "Ask"))
         if tickets and tickets[-1] >= len(tickets) + len(life.of("opened")):  # some never left
             yield f"{life.node} did not number its asks one after another"
+        granted = {None, *(grant["message"][1] for grant in life.frames("got", "Grant"))}
+        for name, place in ("Lane", 1), ("Activations", 3), ("FeatureGradient", 1):
+            if {frame["message"][place] for frame in life.frames("sent", name)} - granted:
+                yield f"{life.node} named its lanes after no ticket that it was given"
         proposed = (frame["message"][1] for frame in life.frames("sent", "Propose"))
         incarnations = {entry[2] for entry in proposed if entry[0] == "Join"}
         for ask in life.frames("sent", "Ask"):
             if ask["message"][1][0] not in incarnations:
                 yield f"{life.node} has a ticket of no incarnation of its own"
-            if ask["message"][6] > 8:
-                yield f"{life.node} asked for {ask['message'][6]} stripes"
             lease_s = ask["message"][4]
             if not (lease_s == math.ceil(job.lease_s) if job.lease_s else 10 <= lease_s <= 3600):
                 yield f"{life.node} asked for a lease of {lease_s} s"

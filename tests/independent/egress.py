@@ -64,6 +64,26 @@ def _departures(life: Life) -> Iterator[tuple[Departure, dict]]:
             yield Departure(talk.peer, frame["message"][0], *content, step), frame
 
 
+def _uncovered(life: Life, ends: dict[Departure, list[int]]) -> Iterator[Departure]:
+    """Activations of which the message or a piece left before a line that covers it was synced."""
+    flushes, lines = _flushes(life), defaultdict(list)
+    sizes = list(itertools.accumulate((line["size"] for line in flushes), max))
+    for each, at in ends.items():
+        if each.kind in ("Activations", "ActivationsPart"):
+            synced_s = flushes[bisect_left(sizes, at[0])]["at_s"]
+            lines[each.peer, each.step].append((each.size, synced_s))
+    for departure, frame in _departures(life):
+        if "pieces" in frame:
+            own, starts = lines[departure.peer, departure.step], [0]
+            for piece in [frame | {"end": 0}, *frame["pieces"]]:
+                if not any(size >= piece["end"] and s <= piece["began_s"] for size, s in own):
+                    yield departure
+                    break
+                starts.append(piece["end"])
+            if [piece["start"] for piece in frame["pieces"]] != starts[1:-1]:
+                yield departure
+
+
 def recorded(evidence: Evidence, *_):
     """Each message has a line of its own, which was synced before its first byte left."""
     for file in {_record_of(life) for life in evidence.lives_of("hospital")}:
@@ -74,12 +94,17 @@ def recorded(evidence: Evidence, *_):
         for life in sorted(lives, key=lambda life: _flushes(life)[0]["size"]):
             flushes = _flushes(life)
             sizes = list(itertools.accumulate((line["size"] for line in flushes), max))
+            for departure in _uncovered(life, _ends(evidence.egress.get(file, b""))):
+                yield f"{life.node} sent a part of {departure} that no synced line covered"
             # In the order in which they left, or one would be held to the line of a later twin.
             for departure, frame in sorted(_departures(life), key=lambda each: each[1]["began_s"]):
+                if frame.get("is_torn"):
+                    continue
+                began_s = (frame.get("pieces") or [frame])[-1]["began_s"]
                 end = ends[departure].pop(0) if ends[departure] else None
                 if end is None:
                     yield f"{life.node} sent {departure}, which is not in its record"
-                elif flushes[bisect_left(sizes, end)]["at_s"] > frame["began_s"]:
+                elif flushes[bisect_left(sizes, end)]["at_s"] > began_s:
                     yield f"{life.node} sent {departure} before its line was synced"
             peers = {line["line"]: line["peer"] for line in life.of("opened")}
             spare.subtract((peers[f["line"]], f["message"][0], f["size"]) for f in life.of("began"))

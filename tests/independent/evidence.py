@@ -11,6 +11,7 @@ import sqlite3
 import subprocess
 import sys
 import tomllib
+from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -24,6 +25,7 @@ _OPENINGS = {
     *(
         "Ask",
         "Recompute",
+        "Lane",
         "Follow",
         "Propose",
         "AskRevoked",
@@ -199,7 +201,34 @@ def _studies(job: Job, hospital: str) -> int:
 def lives_in(taps: Path) -> list[Life]:
     """A node begins by running itself again, and until then it does nothing."""
     lives = (Life(p.name.split(".")[0], lines_in(p)) for p in sorted(taps.glob("*.jsonl")))
-    return [life for life in lives if len(life.of("started", "found")) < len(life.lines)]
+    return [_joined(life) for life in lives if len(life.of("started", "found")) < len(life.lines)]
+
+
+def _joined(life: Life) -> Life:
+    """Gives each message whose payload travelled in pieces those pieces, their size and digest.
+
+    Activations that were never answered may not be whole. Any other piece is left without `of`.
+    """
+    peers = {line["line"]: line["peer"] for line in life.of("opened")}
+    passes, moved = {}, defaultdict(list)
+    for line in life.of("sent", "got", "piece", "pieces"):
+        if "ticket" in line:  # of the last grant with that ticket, as a server counts anew
+            moved[passes.get((peers[line["line"]], line["ticket"])), line["way"]].append(line)
+        elif line["message"][0] == "Grant":
+            passes[peers[line["line"]], line["message"][1]] = id(line)
+    for talk in life.conversations():
+        for name in ("Activations", "ActivationGradient") if talk.frame("Grant") else ():
+            if not (frame := talk.frame(name)) or frame["size"]:
+                continue
+            lines = moved[id(talk.frame("Grant")), frame["what"]]
+            frame["pieces"] = [line for line in lines if line["what"] == "piece"]
+            frame["is_torn"] = not (talk.frame("Features") or talk.frame("Measured"))
+            for piece in frame["pieces"]:
+                piece["of"] = name
+            for line in (line for line in lines if line["what"] == "pieces"):
+                frame |= {"size": line["size"], "digest": line["digest"]}
+                frame["at_s"] = max(frame["at_s"], line["at_s"])
+    return life
 
 
 def _numeric(servers: dict[str, str]) -> set[str]:

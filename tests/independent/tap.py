@@ -26,6 +26,7 @@ import msgspec
 from blake3 import blake3
 
 _LENGTHS = struct.Struct("!II")
+_PIECE = struct.Struct("!BIII")  # a two, its ticket, and where it starts and ends in its payload
 _WRITING = os.O_WRONLY | os.O_RDWR
 # Before each entry of a later job, or of a ledger that has been recovered.
 _GENERATION = re.compile(rb"\A(generation \d+:)?(\xc1[0-9a-f]{12}:)?")
@@ -49,6 +50,7 @@ class Stream:
         self._notebook, self._what, self._line = notebook, what, line
         self._head = bytearray()
         self._payload_left = 0
+        self._payloads = {}  # by ticket, the pieces so far. Within one machine they come in order.
 
     def feed(self, data: memoryview, began_s: float) -> None:
         """`began_s` is from before the call that moved it, after which a process often waits."""
@@ -58,11 +60,17 @@ class Stream:
                 self._payload.update(taken)
                 self._payload_left -= len(taken)
                 self._note_if_whole()
-            elif self._head or data[0] == 1:
-                wanted = self._head_bytes() - len(self._head)
+            elif self._head or data[0] in (1, 2):
+                wanted = self._head_bytes() - len(self._head) if self._head else 1
                 self._head += data[:wanted]
                 data = data[wanted:]
-                if len(self._head) == self._head_bytes():
+                if len(self._head) == _PIECE.size and self._head[0] == 2:
+                    _, ticket, start, end = _PIECE.unpack(self._head)
+                    self._payload = self._payloads.setdefault(ticket, blake3())
+                    self._payload_left = end - start
+                    piece = {"line": self._line, "way": self._what, "ticket": ticket}
+                    self._notebook.note("piece", **piece, start=start, end=end, began_s=began_s)
+                elif len(self._head) == self._head_bytes():
                     self._payload_left, self._payload = self._lengths()[1], blake3()
                     self._began_s = began_s
                     if self._payload_left and self._what == "sent":  # it may never be whole
@@ -77,11 +85,18 @@ class Stream:
         return _LENGTHS.unpack_from(self._head, 1)
 
     def _head_bytes(self) -> int:
+        if self._head[0] == 2:
+            return _PIECE.size
         fixed = 1 + _LENGTHS.size
         return fixed if len(self._head) < fixed else fixed + self._lengths()[0]
 
     def _note_if_whole(self) -> None:
-        if not self._payload_left:
+        if not self._payload_left and self._head[0] == 2:
+            _, ticket, _, end = _PIECE.unpack(self._head)
+            piece = {"line": self._line, "way": self._what, "ticket": ticket}
+            self._notebook.note("pieces", **piece, size=end, digest=self._payload.digest(16))
+            self._head.clear()
+        elif not self._payload_left:
             self._note(self._what, digest=self._payload.digest(16), began_s=self._began_s)
             self._head.clear()
 
@@ -124,9 +139,14 @@ def tap_tls(notebook: Notebook) -> None:
             self._in.feed(buffer[:count], began_s)
             return count
 
-        def _pump(self, direction, buffer):
-            began_s, count = time.monotonic(), super()._pump(direction, buffer)
-            (self._in if direction == "pump_in" else self._out).feed(buffer[:count], began_s)
+        def write_for(self, data, for_ms):
+            began_s, count = time.monotonic(), super().write_for(data, for_ms)
+            self._out.feed(memoryview(data)[:count], began_s)
+            return count
+
+        def read_for(self, buffer, for_ms):
+            began_s, count = time.monotonic(), super().read_for(buffer, for_ms)
+            self._in.feed(buffer[:count], began_s)
             return count
 
         def close(self):
