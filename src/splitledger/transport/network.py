@@ -450,3 +450,4 @@ def _is_order(caller: str, opening: Message) -> bool:
 
 def _other_release(peer: str, release: str) -> str:
     return f"{peer} runs {release}, but this node runs {RELEASE}. Upgrade the older of the two"
+from splitledger.transport import hook
