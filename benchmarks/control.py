@@ -222,6 +222,13 @@ def main() -> None:
                 sys.exit("A node has stopped.")
             time.sleep(0.5)
         time.sleep(WARM_UP_S)
+        import os
+        if trial := os.environ.get("COMMIT_TRIAL", "").split():
+            for _ in range(3 * len(trial)):
+                time.sleep(3.3 - time.time() % 3)
+                ms, m = trial[int(time.time() // 3) % len(trial)], measure(folder, pids, 2.3)
+                print(ms, m["steps_per_s"], *m["decided_ms"].values(), m["cpu_ms_a_step"], flush=True)
+            return
         for _ in range(options.repeats):
             print(json.dumps(measure(folder, pids, options.seconds)), flush=True)
 

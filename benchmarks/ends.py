@@ -93,6 +93,9 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=5000)
     options = parser.parse_args()
     job = scaled_job(options.hospitals, options.servers, 4, options.steps)
+    if held := os.environ.get("HELD"):
+        from msgspec.structs import replace
+        job = replace(job, data=replace(job.data, held_out=int(held)))
     BUILD.mkdir(exist_ok=True)
     with (
         tempfile.TemporaryDirectory(dir=BUILD) as home,
@@ -100,6 +103,22 @@ def main() -> None:
     ):
         busy = run(heat)
         show(heat.folder, list(job.hospitals), busy)
+        if trial := os.environ.get("COMMIT_TRIAL", "").split():
+            saved = sorted(t for n in job.hospitals for t in times_of(heat.folder, n, "saved"))
+            slices = range(int(saved[len(saved) // 12] // 3) + 1, int(saved[len(saved) * 9 // 10] // 3))
+            for i, ms in enumerate(trial):
+                own = [(3 * s + 0.4, 3 * s + 3) for s in slices if s % len(trial) == i]
+                rates = [round((bisect.bisect(saved, b) - bisect.bisect(saved, a)) / 2.6) for a, b in own]
+                cores = [c for t, c in busy if any(a < t < b for a, b in own)]
+                print(ms, "ms", rates, round(statistics.mean(rates or [0]), 1), "cores", round(statistics.mean(cores or [0]), 1))
+        else:
+            for name in job.hospitals[-1], job.hospitals[-2], job.hospitals[0]:
+                t0 = min(times_of(heat.folder, n, "submitted")[0] for n in job.hospitals)
+                own = times_of(heat.folder, name, "saved")
+                print(name, [round(own[len(own) * k // 10] - t0, 1) for k in range(10)], round(own[-1] - t0, 1))
+        import collections, re
+        warned = collections.Counter(re.sub(r"[0-9.]+", "", l.partition("WARNING")[2])[:70] for n in job.nodes for l in heat.folder.log(n).read_text().splitlines() if "WARNING" in l)
+        print(warned.most_common(4))
 
 
 if __name__ == "__main__":

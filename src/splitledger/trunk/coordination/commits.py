@@ -26,6 +26,8 @@ from splitledger.protocol.steps import StepId
 from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.log.reader import LogReader
 
+import os, time
+TRIAL = [float(s) for s in os.environ.get("COMMIT_TRIAL", "").split()]
 MOST_ENTRIES = 512  # in a group commit
 WRITES_AT_ONCE = 4
 WRITES_IN_A_BURST = 2 * FEW_STEPS
@@ -103,7 +105,11 @@ class Commits:
             async with self._gathering:
                 await self._changed.until(self._has_work)
                 if not self.is_backed_up:  # or waiting could add nothing to the write
-                    await self._ration.take(self._every_s)
+                    await self._ration.take(
+                        (TRIAL[int(time.time() // 3) % len(TRIAL)] / 1000 or self._every_s)
+                        if TRIAL
+                        else self._every_s
+                    )
                 if not self._has_work():
                     continue
                 entries, self._has_failed = self._take_entries(), False
