@@ -83,7 +83,7 @@ def hospital(
     checks_log: Annotated[bool, typer.Option("--checks-log", hidden=True)] = False,
 ) -> None:
     """Run a hospital, until it has trained on all its studies and stored its final snapshot."""
-    if not (ended or unfinished or served is not None or _is_under_run("hospital", kit)):
+    if not (ended or unfinished or served is not None):
         start(kit, form, metrics_file)
         return
     with _started("hospital", kit, form) as config:
@@ -110,7 +110,7 @@ def trunk(
     share: Annotated[str | None, typer.Option(hidden=True)] = None,  # from `serve`, as JSON
 ) -> None:
     """Run a trunk server."""
-    if not (share or _is_under_run("trunk", kit)):
+    if not share:
         start(kit, form)
         return
     with _started("trunk", kit, form) as config:
@@ -175,11 +175,6 @@ def _require_within_total(kit: Path, config: NodeConfig) -> None:
 
         copy = QueueReplica(node_file_in(kit))
         consent.require_within_total(copy, copy.queue.first, policy)
-
-
-def _is_under_run(role: str, kit: Path) -> bool:
-    """Any other node must follow the queue, so its command means `start`."""
-    return RunFolder(Path(_node_file_of(role, kit).job).parent).is_on_one_machine
 
 
 def _node_file_of(role: str, kit: Path) -> NodeConfig:

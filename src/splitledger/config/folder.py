@@ -111,6 +111,10 @@ class RunFolder:
     def queue(self) -> Path:
         return self.root / "jobs" / ".queue"
 
+    def queue_of(self, name: str) -> Path:
+        """The nodes of a `run` share a folder, so each has its copy with its state."""
+        return RunFolder(self.state(name)).queue if self.is_on_one_machine else self.queue
+
     @property
     def known_servers(self) -> Path:
         """Their addresses, as a site's `serve` has them from the queue."""

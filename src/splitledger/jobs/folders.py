@@ -86,7 +86,8 @@ def state_of(copy: QueueReplica, job: Queued) -> Path:
 
 def note_servers(copy: QueueReplica) -> None:
     """For the first job, whose node file is not ours to write: see `load_kit`."""
-    _write(copy.kit.known_servers, msgspec.json.encode(copy.servers))
+    if not copy.kit.is_on_one_machine:
+        _write(copy.kit.known_servers, msgspec.json.encode(copy.servers))
 
 
 def policy_of(copy: QueueReplica) -> Policy:

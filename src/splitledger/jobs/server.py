@@ -67,7 +67,7 @@ class Server(Node):
     def __init__(self, copy: QueueReplica, contacts: Contacts, log_format: str, door: Door) -> None:
         super().__init__(copy, contacts, log_format)
         self._door, self._inboxes = door, f"@splitledger-{secrets.token_hex(8)}"
-        self._revocations, bookmarks = door.trust.revocations, BookmarkFile(copy.kit.queue)
+        self._revocations, bookmarks = door.trust.revocations, BookmarkFile(copy.queue_folder)
         self._follower = QueueFollower(
             self._name, copy, bookmarks, contacts.hear, copy.sign, self._waits, self._learn
         )
@@ -147,7 +147,7 @@ class Server(Node):
         """Only a job that retires its absent hospitals needs to know whose `serve` runs."""
         retiring = [job.job for job in self._copy.queue.open if job.job.retire_after_s]
         hospitals = (name for job in retiring for name in job.hospitals)
-        folder, roll = self._copy.kit.queue, self._door.roll(hospitals)
+        folder, roll = self._copy.queue_folder, self._door.roll(hospitals)
         if not retiring:
             roll = Roll(other_wires=roll.other_wires)
         await asyncio.to_thread(write_roll, folder, roll)
@@ -259,7 +259,7 @@ class Server(Node):
         for duty, began_s in self._running.items():
             if duty.is_closed and now_s() < began_s + 2 * OPENING_S:
                 with contextlib.suppress(OSError):
-                    starting_path(self._copy.kit.queue, duty.run).unlink()
+                    starting_path(self._copy.queue_folder, duty.run).unlink()
                     self._reopening.note_starting(duty.run)
 
     async def _scrub(self) -> None:
@@ -277,7 +277,7 @@ class Server(Node):
             if self._is_whole(self._keeping(job)) and await has_decayed(self._state_of(job)):
                 self._lacking.setdefault(job.run, REFILL_TURN_S)
                 for path_of in checked_path, reserve_path:
-                    path_of(self._copy.kit.queue, job.run).unlink(missing_ok=True)
+                    path_of(self._copy.queue_folder, job.run).unlink(missing_ok=True)
 
     async def _after_reading(self) -> str:
         """Returns the repairs that are due, by a fresh reading of the closed jobs."""
@@ -292,7 +292,7 @@ class Server(Node):
             self._note_log(duty)
 
     async def _run_process(self, duty: Duty) -> Outcome:
-        checked_path(self._copy.kit.queue, duty.run).unlink(missing_ok=True)
+        checked_path(self._copy.queue_folder, duty.run).unlink(missing_ok=True)
         self._running[duty] = now_s()
         try:
             return await super()._run_process(duty)
@@ -301,7 +301,7 @@ class Server(Node):
 
     async def _notice_a_new_disk(self, duty: Duty) -> None:
         """Also hears a process say that it holds all, although a caller keeps it from ending."""
-        checked, was_whole = checked_path(self._copy.kit.queue, duty.run), self._is_whole(duty)
+        checked, was_whole = checked_path(self._copy.queue_folder, duty.run), self._is_whole(duty)
         await super()._notice_a_new_disk(duty)
         if was_whole and not self._is_whole(duty):
             checked.unlink(missing_ok=True)  # so that the process looks again
@@ -389,7 +389,7 @@ class Server(Node):
         )
         share = Share(
             f"{self._inboxes}/{job.label}",
-            str(copy.kit.queue),
+            str(copy.queue_folder),
             copy.machines.zones,
             copy.queue.generation,
             self._api.generation_of(job),

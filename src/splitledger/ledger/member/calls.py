@@ -44,7 +44,7 @@ class Calls:
             network.close()
 
     async def run(self, generation: int, keep_checking_in: CheckIns) -> None:
-        queue = {} if self._kit.is_on_one_machine else {QUEUE: generation}
+        queue = {QUEUE: generation}
         wanted, changed = queue | {"": generation}, Signal()  # the logs' generations, by label
 
         def heed(label: str, told: Addresses) -> None:
@@ -72,7 +72,7 @@ class Calls:
                 calls = itertools.starmap(call, called.items())
                 await race(changed.until(lambda: wanted != called), *calls)  # noqa: B023
 
-        noting = [self._keep_noting_servers()] if queue else []
+        noting = [self._keep_noting_servers()] if not self._kit.is_on_one_machine else []
         await race(call_all(), watch(self._network(""), Waits()), *noting)
 
     def _network(self, label: str) -> TlsNetwork:
