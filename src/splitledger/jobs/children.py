@@ -6,7 +6,11 @@ kills it if `serve` ends. `serve` itself only ever stops it as a crash would.
 
 import asyncio
 import contextlib
+import importlib
+import logging
 import os
+import signal
+import traceback
 import subprocess
 import sys
 from collections.abc import Callable
@@ -29,14 +33,7 @@ async def run_command(
     `rests` is called once the process has said that it takes part in a paused job.
     """
     with os.fdopen(memory_file("outcome"), "rb") as told:
-        process = subprocess.Popen(  # noqa: ASYNC220
-            [sys.executable, "-P", "-m", "splitledger", *map(str, arguments)],
-            stdin=subprocess.DEVNULL,
-            stdout=subprocess.DEVNULL if is_quiet else None,
-            env=os.environ | preloading_tcmalloc() | {DESCRIPTOR: str(told.fileno())},
-            pass_fds=[told.fileno()],
-            preexec_fn=dying_with_us(),
-        )
+        process = _Fork([*map(str, arguments)], told.fileno())
         try:
             while process.poll() is None:
                 if os.pread(told.fileno(), len(RESTING), 0) == RESTING:
@@ -65,3 +62,39 @@ def _is_alive(process: psutil.Process) -> bool:
     with contextlib.suppress(psutil.Error):
         return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
     return False
+
+
+class _Fork:
+    """Runs a command in a fork, which has to import only what `serve` has not."""
+
+    def __init__(self, arguments: list[str], told: int) -> None:
+        self.returncode: int | None = None
+        die_with_us = dying_with_us()
+        self.pid = os.fork()
+        if self.pid:
+            return
+        status = 1
+        try:
+            die_with_us()
+            signal.set_wakeup_fd(-1)
+            nothing = os.open(os.devnull, os.O_RDWR)
+            for each in map(int, os.listdir("/proc/self/fd")):
+                if each > 2 and each not in (told, nothing):
+                    os.dup2(nothing, each)  # so that no old object closes a new file
+            os.environ[DESCRIPTOR], sys.argv[1:] = str(told), arguments
+            logging.getLogger().handlers.clear()
+            importlib.import_module("splitledger.cli").main()
+        except SystemExit as end:
+            status = int(end.code or 0)
+        except BaseException:
+            traceback.print_exc()
+        finally:
+            os._exit(status)
+
+    def poll(self) -> int | None:
+        if self.returncode is None and (found := os.waitpid(self.pid, os.WNOHANG))[0]:
+            self.returncode = os.waitstatus_to_exitcode(found[1])
+        return self.returncode
+
+    def kill(self) -> None:
+        os.kill(self.pid, signal.SIGKILL)

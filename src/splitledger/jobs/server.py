@@ -112,7 +112,7 @@ class Server(Node):
     async def _start_up(self) -> None:
         """An old copy would have it start jobs that are long over. That costs only time."""
         until_s = now_s() + 2 * QUEUE_GOSSIP_S
-        while not self._follower.is_in_touch and now_s() < until_s:
+        while self._copy.count and not self._follower.is_in_touch and now_s() < until_s:
             await asyncio.sleep(RETRY_S)
 
     def _is_removed(self, label: str) -> bool:
