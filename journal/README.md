@@ -179,6 +179,7 @@ Other pages have [the targets that we missed](missed-targets.md), [how long the 
 | [Checking the promises](promises.md) | a frozen list, held against what hospitals and operators are told | a list that follows the docs |
 | [A last attempt to lose a step](losing-a-step.md) | a ledger that stays small while a machine is away | deadlines that grow with the log |
 | [The launcher](launcher.md) | the kernel ends the nodes when it dies | signal handlers; a pipe |
+| [One supervisor](one-supervisor.md) | `run` starts its nodes as `start` does, and one pure function decides a job's life | a server's jobs as tasks in one process |
 | [Relays](relays.md) | processes that slow and cut links | packet filters, which need root |
 | [Checking apart](checking-apart.md) | each party replays its own part | one joint replay |
 | [One verify, one replay](one-check.md) | one judge over three sources | one way to compute for all three |

@@ -7,6 +7,7 @@ of the task that it resumes. The totals lie in a file named after the process.
 
 import asyncio
 import collections
+import functools
 import itertools
 import json
 import os
@@ -79,6 +80,7 @@ def _run_and_sample(handle: asyncio.Handle) -> None:
     turn = next(_turns)
     if turn * 0.618034 % 1 * _ONE_IN >= 1:  # evenly spread, and in step with no cycle of callbacks
         return _run(handle)
+    _start_publishing(os.getpid())
     callback = handle._callback
     stage, began_s = _stage_of(callback), time.thread_time()
     _run(handle)
@@ -95,8 +97,13 @@ def _publish(path: Path) -> None:
             path.with_suffix(".new").replace(path)
 
 
-if folder := os.environ.get("BENCHMARK_PROBE"):
+@functools.cache
+def _start_publishing(pid: int) -> None:
+    """Once in each process, as a fork inherits no thread."""
+    path = Path(os.environ["BENCHMARK_PROBE"], f"{pid}.json")
+    threading.Thread(target=_publish, args=(path,), name="probe", daemon=True).start()
+
+
+if os.environ.get("BENCHMARK_PROBE"):
     threading.setprofile(_name_thread)
     asyncio.Handle._run = _run_and_sample
-    path = Path(folder, f"{os.getpid()}.json")
-    threading.Thread(target=_publish, args=(path,), name="probe", daemon=True).start()

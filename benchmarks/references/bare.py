@@ -24,14 +24,17 @@ from splitledger.hospital.node import HospitalPorts
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.protocol import messages
 from splitledger.protocol.budget import Budget, bytes_for_passes
+from splitledger.protocol.generations import Generation
 from splitledger.protocol.ports import Channel, LinkError
 from splitledger.protocol.scheduler import FULL
 from splitledger.protocol.steps import Blob
+from splitledger.protocol.turns import FIRST_TURN
 from splitledger.trunk import process as trunk_process
 from splitledger.trunk.aggregation.versions import FAN_OUT
 from splitledger.trunk.forks import ForkedTrunk
 from splitledger.trunk.passes.admission import Admission, Granted
 from splitledger.trunk.server import ServerPorts
+from splitledger.trunk.share import Share
 
 T = TypeVar("T")
 role, config, job, _ = command_line()
@@ -174,5 +177,10 @@ if __name__ == "__main__":
     hospital_process.Hospital, trunk_process.TrunkServer = Hospital, Server
     hospital_process.keep_up = trunk_process.keep_up = lambda *_: asyncio.Event().wait()
     trunk_process.take_back = lambda *_: None
-    run = trunk_process.run_server if role == "trunk" else hospital_process.run_hospital
-    asyncio.run(run(config))
+    if role == "trunk":
+        share = Share(
+            config.listen or "", config.state, config.zones, 0, Generation(), [FIRST_TURN], 0
+        )
+        asyncio.run(trunk_process.run_server(config, share))
+    else:
+        asyncio.run(hospital_process.run_hospital(config))

@@ -90,6 +90,10 @@ def tell_parent(news: Outcome | Flag) -> None:
             os.pwrite(int(descriptor), msgspec.msgpack.encode(news), len(Flag))
 
 
+def has_a_parent() -> bool:
+    return DESCRIPTOR in os.environ
+
+
 def is_raised(flag: Flag) -> bool:
     descriptor = os.environ.get(DESCRIPTOR)
     return descriptor is not None and os.pread(int(descriptor), 1, flag) == b"\1"

@@ -14,6 +14,7 @@ import subprocess
 import threading
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
 from splitledger.config.files import read_toml, write_toml
@@ -23,6 +24,9 @@ from splitledger.config.node import NodeConfig, role_of, split_address
 from splitledger.config.policy import Policy
 from splitledger.identity.credentials import Credentials
 from splitledger.process import dying_with_us
+from splitledger.protocol.generations import FIRST_GENERATION
+from splitledger.protocol.turns import FIRST_TURN
+from splitledger.trunk.share import Share
 from tests.clusters import SPLITLEDGER, own_subnet, splitledger, wait_until, write_job
 
 
@@ -52,6 +56,13 @@ def _pass_on(source: socket.socket, sink: socket.socket) -> None:
             sink.sendall(data)
     with contextlib.suppress(OSError):
         sink.shutdown(socket.SHUT_RDWR)
+
+
+def whole_share(config: NodeConfig) -> str:
+    """Returns what gives a job's process the server's port and the ledger, without a `serve`."""
+    queue = str(RunFolder(Path(config.job).parent).queue)
+    share = Share(config.listen or "", queue, config.zones, 0, FIRST_GENERATION, [FIRST_TURN], 0)
+    return msgspec.json.encode(share).decode()
 
 
 class Kits(contextlib.ExitStack):
@@ -154,8 +165,9 @@ class Kits(contextlib.ExitStack):
 
     def start_bare(self, *names: str) -> None:
         """Starts each node's process for the job directly, for a test that strikes that process."""
-        options = {"hospital": ("--served", "0"), "trunk": ("--share", "null"), "ledger": ()}
         for name in names:
+            share = whole_share(RunFolder(self.kit(name)).node(name))
+            options = {"hospital": ("--served", "0"), "trunk": ("--share", share), "ledger": ()}
             self.start(name, command=role_of(name), options=options[role_of(name)])
 
     def said_by(self, name: str) -> str:

@@ -103,7 +103,7 @@ def without_a_certificate(kits: Kits) -> ssl.SSLContext:
 def test_only_the_alliance_is_let_in_and_each_acts_only_as_itself(tmp_path, is_bare) -> None:
     with training(tmp_path, servers=1, is_bare=is_bare) as kits:
         strangers_are_turned_away(kits)
-        each_role_keeps_to_its_own(kits, is_bare)
+        each_role_keeps_to_its_own(kits)
         a_hospital_cannot_speak_for_another(kits)
         kits.until_more_saved("hospital-0")
         assert kits.status()["trunk-0"]["retired"] == kits.status()["trunk-0"]["snapshots"] == []
@@ -135,7 +135,7 @@ def strangers_are_turned_away(kits: Kits) -> None:
         assert members_that_serve(kits, who.client_context()) == (0, 0)
 
 
-def each_role_keeps_to_its_own(kits: Kits, is_bare: bool) -> None:
+def each_role_keeps_to_its_own(kits: Kits) -> None:
     blob, lists = Blob.gradient(THEIRS.id, DIGEST), Authorities(kits.root / "authorities").revoked()
     own_openings = {
         "hospital-1": [
@@ -167,7 +167,7 @@ def each_role_keeps_to_its_own(kits: Kits, is_bare: bool) -> None:
         who = issue(kits, name)
         for opening in (each for n, own in own_openings.items() if n != name for each in own):
             # Under `start`, a server takes the queue's orders from itself, but from no other.
-            is_own = name == "trunk-0" and isinstance(opening, m.Propose) and not is_bare
+            is_own = name == "trunk-0" and isinstance(opening, m.Propose)
             caller = issue(kits, "trunk-1") if is_own else who
             assert answer(kits, caller, opening) == "forbidden", (name, opening)
     for who in (issue(kits, "hospital-1"), issue(kits, "ledger-0")):

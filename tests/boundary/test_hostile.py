@@ -61,7 +61,7 @@ def test_honest_sites_train_and_learn_beside_hostile_ones(tmp_path: Path) -> Non
     async def count_sockets(nodes) -> None:
         while True:
             await asyncio.sleep(0.5)
-            server, flooder = (psutil.Process(nodes[name].pid) for name in ("trunk-0", FLOODER))
+            server, flooder = map(psutil.Process, (nodes["trunk-0"].job_pid, nodes[FLOODER].pid))
             sockets.append(server.num_fds())
             hostile_sockets.append(await asyncio.to_thread(held_for, server, flooder))
 

@@ -16,6 +16,7 @@ from splitledger.cluster.launcher import Cluster, launch
 from splitledger.concurrency import race
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import role_of
+from splitledger.jobs.children import group_of
 from splitledger.protocol.steps import digest
 from tests.clusters import event, splitledger, write_job
 
@@ -96,7 +97,8 @@ def look(cluster: Cluster, kept: Path, listeners: set[str]) -> None:
                     if not (link := kept / str(path.stat().st_ino)).exists():
                         link.hardlink_to(path)
             if node.pid and role_of(name) != "ledger" and name not in listeners:
-                sockets = psutil.Process(node.pid).net_connections("inet")
+                family = map(psutil.Process, group_of(node.pid))
+                sockets = [each for process in family for each in process.net_connections("inet")]
                 if any(each.status in (psutil.CONN_LISTEN, psutil.CONN_NONE) for each in sockets):
                     listeners.add(name)
 
@@ -149,7 +151,8 @@ def test_nothing_private_leaves_a_hospital_through_a_run_with_faults(tmp_path: P
     folder = RunFolder(tmp_path / "run")
     summaries = json.loads(splitledger("egress", folder.root, "--json").stdout)
     for name in ("hospital-0", "hospital-1"):
-        recorded = {line.split()[5] for line in folder.egress(name).read_text().splitlines()}
+        records = folder.egress(name), folder.node(name).queue_egress_path
+        recorded = {line.split()[5] for path in records for line in path.read_text().splitlines()}
         streams = map(Path.read_bytes, (tmp_path / "wire").glob(f"{name}.*"))
         sent = {digest(content).hex() for stream in streams for content in whole_frames(stream)}
         assert len(sent) > 20

@@ -147,7 +147,7 @@ def test_nodes_are_given_tcmalloc(tmp_path: Path) -> None:
         async with launch(write_job(tmp_path, "studies = [6400]"), tmp_path / "run") as cluster:
             await cluster.until_saved(1)
             for name in ("trunk-0", "hospital-0"):
-                mapped = psutil.Process(cluster.nodes[name].pid).memory_maps()
+                mapped = psutil.Process(cluster.nodes[name].job_pid).memory_maps()
                 assert any("libtcmalloc" in each.path for each in mapped)
 
     asyncio.run(start())

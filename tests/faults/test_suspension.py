@@ -9,6 +9,7 @@ import pytest
 from splitledger.cli import nodes
 from splitledger.concurrency import now_s
 from splitledger.config.node import NodeConfig
+from tests.alliance.kits import whole_share
 
 
 def test_a_servers_clock_counts_a_suspension(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -26,6 +27,5 @@ def test_a_servers_clock_counts_a_suspension(monkeypatch: pytest.MonkeyPatch) ->
     monkeypatch.setattr(nodes, "_started", lambda *_: contextlib.nullcontext(config))
     monkeypatch.setattr(nodes.numerics, "pin", lambda: None)
     monkeypatch.setattr("splitledger.trunk.process.run_server", serve)
-    monkeypatch.setattr(nodes, "_lasting_objects", contextlib.nullcontext)
-    nodes.trunk(Path(), share="null")
+    nodes.trunk(Path(), share=whole_share(config))
     assert passed_s[0] >= 3600

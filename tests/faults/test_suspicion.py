@@ -41,7 +41,7 @@ def test_nodes_that_can_open_no_file_lose_none(tmp_path: Path) -> None:
             nodes = [cluster.nodes[name] for name in (*cluster.job.servers, *cluster.job.hospitals)]
             with contextlib.closing(network):
                 assert digest(await fetch(network, blob)) == blob.digest
-                with without_descriptors(*(node.pid for node in nodes)):
+                with without_descriptors(*(pid for of in nodes for pid in (of.pid, of.job_pid))):
                     assert await fetch(network, blob) == b""  # on the connection that it had
                     await asyncio.sleep(3)
                     assert path.exists()

@@ -486,5 +486,7 @@ def memory(evidence: Evidence, *_):
             is_list = is_list or re.fullmatch(rf"/stored-{evidence.run}-\d+\.draft", name)
             if line["path"] == "/proc/self/comm":  # a fork names itself
                 continue
+            if line["path"].endswith(f"/queues/{life.node}/{evidence.run}.draft"):
+                continue  # how many bytes of its disk the job reserves
             if not inside or not (is_list or TRUNK_FILE.fullmatch(name.removeprefix("/"))):
                 yield f"{life.node} wrote {line['path']}"

@@ -57,6 +57,7 @@ async def start_a_twin(cluster: Cluster) -> None:
     twin.write_text(elsewhere.replace("egress/hospital-0", "egress/twin"))
     with cluster.folder.log("twin").open("ab") as log:
         command = tapped(cluster.folder.root, "hospital-0", twin)
+        command += ["--served", "0"]  # as the first one holds their copy of the queue
         process = await asyncio.create_subprocess_exec(*command, stderr=log)
     try:
         async with cluster.nodes["hospital-0"].paused():

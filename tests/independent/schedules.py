@@ -7,6 +7,7 @@ from pathlib import Path
 
 from splitledger.cluster.random_faults import with_random_faults
 from splitledger.config.files import write_toml
+from splitledger.config.folder import RunFolder
 from splitledger.config.job import load_job
 from tests.clusters import splitledger
 from tests.independent import losses, many_jobs, moving, sites, stopped_job
@@ -332,7 +333,9 @@ def play(name: str, home: Path) -> str:
         job_file.write_text(sites.with_estimates(home) + SCHEDULES[name].events_toml())
     elif name == "twins":
         ending = asyncio.run(record(job_file, root, start_a_twin))
-        assert "Another process has joined" in ending, ending
+        assert "Another copy of this hospital has taken over" in ending, ending
+        assert "Another process has joined" in RunFolder(root).log("hospital-0").read_text()
+        (RunFolder(root).queue_of("hospital-0") / "replaced").unlink()  # as that error says
     elif name in ("no-ledger-disks", "old-ledger-disks"):
         ending = asyncio.run(record(job_file, root))
         assert "splitledger recover" in ending, ending

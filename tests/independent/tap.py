@@ -256,14 +256,8 @@ def tap_children(root: Path) -> None:
     subprocess.Popen.__init__ = tapped
 
 
-if __name__ == "__main__":
-    from splitledger import cli
-
-    taps = Path(sys.argv.pop(1))
-    node = Path(sys.argv[2]).stem
-    is_in_a_job = sys.argv[1] in ("hospital", "trunk")
-    if sys.argv[1] == "serve":
-        tap_children(taps.parent)
+def tap_this_process(taps: Path) -> None:
+    node, is_in_a_job = Path(sys.argv[2]).stem, sys.argv[1] in ("hospital", "trunk")
     if is_in_a_job or not node.startswith(("ledger", "trunk")):
         sys.dont_write_bytecode = True
         own = Notebook(taps / f"{node}.{time.time_ns()}.jsonl")
@@ -273,4 +267,26 @@ if __name__ == "__main__":
         of_a_job = (tap_ledger,) if is_in_a_job else ()
         for tap in (tap_tls, tap_disk, *of_a_job, tap_interpreter):
             tap(own)
+
+
+def tap_the_spare(taps: Path) -> None:
+    """A node of `run` forks its process for the job."""
+    from splitledger.jobs import spare
+
+    def tapped(get_ready, fork=spare.fork):
+        if arguments := fork(get_ready):
+            tap_this_process(taps)
+        return arguments
+
+    spare.fork = tapped
+
+
+if __name__ == "__main__":
+    from splitledger import cli
+
+    taps = Path(sys.argv.pop(1))
+    is_of_a_run = sys.argv[1] in ("hospital", "trunk") and len(sys.argv) == 3
+    if sys.argv[1] == "serve" or is_of_a_run:
+        tap_children(taps.parent)
+    (tap_the_spare if is_of_a_run else tap_this_process)(taps)
     cli.main()

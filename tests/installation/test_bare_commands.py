@@ -16,6 +16,6 @@ def test_a_nodes_own_command_means_start(alliance, monkeypatch, role):
     monkeypatch.setattr(nodes, "_serve", serve := mock.Mock())
     monkeypatch.setattr(nodes, "_started", mock.Mock(side_effect=AssertionError))
     getattr(nodes, role)(kit := alliance.kit(f"{role}-0").root)
-    serve.assert_called_once_with(kit, "text", None, is_for_one_job=True)
+    serve.assert_called_once_with(kit, "text", None, True, mock.ANY)
     with pytest.raises(BadInputError, match=f"not a {role} node"):
         getattr(nodes, role)(alliance.kit("ledger-0").root)

@@ -356,7 +356,7 @@ def test_a_site_looks_for_the_first_job_at_the_servers_that_came_after_its_node_
         await node.as_site()._note_addresses()
         assert load_kit(kit.root).servers == addresses
         assert QueueReplica(path).config.servers == own  # or no address could be taken back
-        kit.known_servers.write_bytes(b"\xff damaged")
+        kit.known_servers(SITE).write_bytes(b"\xff damaged")
         assert load_kit(kit.root).servers == own
 
 

@@ -35,6 +35,7 @@ from splitledger.protocol.notices import (
     ServerReport,
 )
 from splitledger.protocol.queue import Queued
+from tests.alliance.kits import whole_share
 from tests.clusters import splitledger
 from tests.installation.lonely import extend
 from tests.installation.test_consent import Site, alliance, site
@@ -64,9 +65,9 @@ def test_a_policy_believes_no_digest_that_an_offer_merely_claims(site: Site, tmp
 def test_a_server_runs_only_code_with_the_offers_digest(alliance: RunFolder, tmp_path) -> None:
     server = Site(alliance, tmp_path, "trunk-0")
     job = offered(server, running_a_command(tmp_path / "ran"))
-    lay_out(server.copy, job)
+    share = whole_share(lay_out(server.copy, job))
     splitledger(
-        "trunk", folder_of(server.copy, job).node_file("trunk-0"), "--share", "null", status=2
+        "trunk", folder_of(server.copy, job).node_file("trunk-0"), "--share", share, status=2
     )
     assert not (tmp_path / "ran").exists()
 

@@ -42,7 +42,7 @@ def test_a_member_learns_of_open_jobs_and_later_servers_and_knows_those_after_a_
 
     async def until_called() -> None:
         due = {("trunk-3", QUEUE, 0), ("trunk-3", run, 3)}
-        while not (called >= due and copy.kit.known_servers.exists()):
+        while not (called >= due and copy.kit.known_servers(copy.config.name).exists()):
             await asyncio.sleep(0.001)
 
     async def check_in(network: calls.TlsNetwork, generation: int, heed: Callable) -> None:

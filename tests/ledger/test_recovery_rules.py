@@ -86,6 +86,7 @@ class Alliance:
         world = World(0)
         process = Process(world, "operator")
         stand_ins = dict.fromkeys(["Operator", "Authorities"], lambda *_: self)
+        stand_ins["_ServedRecovery"] = recovery._Recovery  # whose rules hold for each single log
         with mock.patch.multiple(recovery, RunFolder=mock.Mock(), **stand_ins):
             work = recovery.recover_ledger(self._folder, [*without], start_s, **accepted)
             task = process.create_task(work)

@@ -46,7 +46,8 @@ def test_a_server_reads_its_records_from_the_disk_again_and_again(tmp_path: Path
         mock.patch.object(SqliteRecords, "reread") as reread,
         mock.patch.object(process, "EtcdLedger", return_value=mock.AsyncMock()),
     ):
-        living = process._live(config, JOB, make, until_read_twice, is_open=False)
+        share = Share("", str(tmp_path / "queue"), NO_ZONES, 0, FIRST_GENERATION, [], 0)
+        living = process._live(config, JOB, make, until_read_twice, False, share)
         asyncio.run(asyncio.wait_for(living, 60))
 
 

@@ -85,5 +85,5 @@ def test_a_log_of_release_0_2_0_goes_on_from_its_carried_tail() -> None:
 def test_a_first_job_of_release_0_2_0_has_the_log_that_a_server_of_that_release_reads(
     is_old: bool,
 ) -> None:
-    window = Window(Listed(VALUES), FIRST, "", [FIRST_TURN], is_of_an_old_run=is_old)
+    window = Window(Listed(VALUES), FIRST, "", [FIRST_TURN], 0, int, is_of_an_old_run=is_old)
     assert read(window, 0)[:3] == [VALUES[0], A if is_old else b"", VALUES[2]]

@@ -25,7 +25,7 @@ class Installation(NamedTuple):
 
 
 def read_installation(folder: RunFolder) -> Installation:
-    """Empty if the nodes run one job by themselves, without `serve`."""
+    """Empty in the folder of a `run`, whose one log says who has left."""
     kit = RunFolder(folder.authorities.parent)  # a later job's folder lies in it
     if not (has_a_queue(kit.queue) and kit.node_file(OPERATOR).exists()):
         return Installation({}, set())

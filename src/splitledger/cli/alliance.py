@@ -290,7 +290,7 @@ def _also_doomed(
     if folder.is_on_one_machine:
         return []
     copy = open_copy(folder.root)
-    notices = *notices_in(copy.queue), *loose_notices(copy.kit.queue)
+    notices = *notices_in(copy.queue), *loose_notices(copy.queue_folder)
     signers = {each.certificate for each in notices if copy.queue.signer_of(each)}
     seen, issued = signers | asyncio.run(shown_to_servers()), authorities.issued(node)
     # By serial number, as anybody can give a certificate a second valid signature.

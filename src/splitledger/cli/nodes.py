@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 import gc
+import importlib
 import logging
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Annotated
 
@@ -12,7 +13,7 @@ import msgspec
 import typer
 
 from splitledger import extras
-from splitledger.allocator import keep_heap_small
+from splitledger.allocator import keep_heap_small, preloading_tcmalloc
 from splitledger.cli.arguments import Kit
 from splitledger.concurrency import SparingLoop, WakefulLoop, both
 from splitledger.config.folder import RunFolder, load_kit, node_file_in
@@ -24,6 +25,7 @@ from splitledger.config.versions import FIRST
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import numerics
 from splitledger.monitoring.logs import LogFormat, start_logging
+from splitledger.outcomes import tell_parent
 from splitledger.storage.files import make_folder
 
 app = typer.Typer()
@@ -54,19 +56,48 @@ def start(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) -> 
     _serve(kit, form, metrics_file, is_for_one_job=True)
 
 
-def _serve(kit: Path, form: LogFormat, metrics_file: Path | None, is_for_one_job: bool) -> None:
+def _serve(
+    kit: Path,
+    form: LogFormat,
+    metrics_file: Path | None,
+    is_for_one_job: bool,
+    get_ready: Callable[[], object] | None = None,
+) -> None:
+    """The first process for a job may be a fork of this one, which begins with `get_ready`."""
     if (role := _role_in(kit, metrics_file)) == "ledger":  # which is the same for every job
         make_folder(RunFolder(Path(load_kit(kit).job).parent).queue)  # for the servers' addresses
-        return ledger(kit, form)
+        ledger(kit, form)
+        return
     with _started(role, kit, form):
         numerics.pin()
-        from splitledger.jobs.serving import serve
+        from splitledger.jobs import serving, spare
         from splitledger.jobs.start import JobEndedError
 
-        try:
-            asyncio.run(serve(node_file_in(kit), form, metrics_file, is_for_one_job))
-        except JobEndedError as end:
-            raise end.refusal or typer.Exit(end.status) from None
+        if role == "trunk":
+            importlib.import_module("splitledger.jobs.server")  # once, for both processes
+        # A fork cannot change its allocator.
+        arguments = spare.fork(get_ready) if get_ready and not preloading_tcmalloc() else None
+        if arguments is None:
+            try:
+                asyncio.run(serving.serve(node_file_in(kit), form, metrics_file, is_for_one_job))
+            except JobEndedError as end:
+                if end.refusal:
+                    raise end.refusal from None
+                tell_parent(end.outcome)
+                raise typer.Exit(abs(end.status)) from None
+            return
+    app(arguments)
+
+
+def _import_the_hospital() -> None:
+    """A fifth of the time that PyTorch takes to import is spent looking for garbage in it."""
+    keep_heap_small()
+    gc.disable()
+    try:
+        importlib.import_module("splitledger.hospital.process")
+    finally:
+        gc.freeze()
+        gc.enable()
 
 
 @app.command(rich_help_panel=_PANEL)
@@ -83,8 +114,9 @@ def hospital(
     checks_log: Annotated[bool, typer.Option("--checks-log", hidden=True)] = False,
 ) -> None:
     """Run a hospital, until it has trained on all its studies and stored its final snapshot."""
-    if not (ended or unfinished or served is not None or _is_under_run("hospital", kit)):
-        start(kit, form, metrics_file)
+    if not (ended or unfinished or served is not None):
+        _node_file_of("hospital", kit)
+        _serve(kit, form, metrics_file, True, _import_the_hospital)
         return
     with _started("hospital", kit, form) as config:
         numerics.pin()
@@ -94,8 +126,8 @@ def hospital(
 
             asyncio.run(keep_unfinished(config, asks))
             return
-        with _lasting_objects():
-            from splitledger.hospital.process import run_hospital
+        _import_the_hospital()
+        from splitledger.hospital.process import run_hospital
 
         with asyncio.Runner(loop_factory=SparingLoop) as runner:
             runner.run(run_hospital(config, metrics_file, ended, served, rebuilds, checks_log))
@@ -108,8 +140,9 @@ def trunk(
     share: Annotated[str | None, typer.Option(hidden=True)] = None,  # from `serve`, as JSON
 ) -> None:
     """Run a trunk server."""
-    if not (share or _is_under_run("trunk", kit)):
-        start(kit, form)
+    if not share:
+        _node_file_of("trunk", kit)
+        _serve(kit, form, None, True, keep_heap_small)
         return
     with _started("trunk", kit, form) as config:
         numerics.pin()
@@ -118,7 +151,7 @@ def trunk(
         from splitledger.trunk.share import Share
 
         with asyncio.Runner(loop_factory=WakefulLoop) as runner:  # for the leases
-            runner.run(run_server(config, msgspec.json.decode(share or "null", type=Share | None)))
+            runner.run(run_server(config, msgspec.json.decode(share, type=Share)))
 
 
 @app.command(rich_help_panel=_PANEL)
@@ -132,8 +165,7 @@ def ledger(kit: Kit, form: Format = "text") -> None:
 async def _run_member(kit: Path, config: NodeConfig) -> None:
     from splitledger.ledger.member.process import run_member
 
-    job_file = Path(config.job)
-    if RunFolder(job_file.parent).is_on_one_machine or load_job(job_file).versions != FIRST:
+    if load_job(Path(config.job)).versions != FIRST:
         await run_member(config)
         return
     from splitledger.jobs import upgrade
@@ -164,11 +196,6 @@ def rewind(
     print(*folders, sep="\n")
 
 
-def _is_under_run(role: str, kit: Path) -> bool:
-    """Any other node must follow the queue, so its command means `start`."""
-    return RunFolder(Path(_node_file_of(role, kit).job).parent).is_on_one_machine
-
-
 def _node_file_of(role: str, kit: Path) -> NodeConfig:
     config = load_kit(kit)
     if role_of(config.name) != role:
@@ -191,17 +218,6 @@ def _role_in(kit: Path, metrics_file: Path | None) -> str:
             "`splitledger console DIR`."
         )
     return role
-
-
-@contextlib.contextmanager
-def _lasting_objects() -> Iterator[None]:
-    """A fifth of the time that PyTorch takes to import is spent looking for garbage in it."""
-    gc.disable()
-    try:
-        yield
-    finally:
-        gc.freeze()
-        gc.enable()
 
 
 @contextlib.contextmanager

@@ -1,4 +1,4 @@
-"""Runs a job on this machine, one process a node.
+"""Runs a job on this machine, as a trial whose nodes all run under `start`.
 
     async with launch(job_file, root) as cluster:
         await cluster.finish()
@@ -37,10 +37,8 @@ from splitledger.process import waiting_for
 from splitledger.protocol.generations import AWAITED_LOG, AWAITED_RECOVERY
 from splitledger.protocol.messages import Status
 from splitledger.protocol.rounds import KeptHistory
-from splitledger.protocol.sightings import Roll
 from splitledger.storage import room
 from splitledger.storage.blobs import blob_at, blob_folder
-from splitledger.storage.roll import write_roll
 from splitledger.whole_files import files_in
 
 log = logging.getLogger(__name__)
@@ -321,9 +319,11 @@ class Cluster:
             ) from None
 
     async def recover(self, without: list[str], loss_after: int | None) -> Status | None:
-        status = await self.with_the_core(
-            recover_ledger(self.folder, without, _START_S, loss_after)
-        )
+        async def recover() -> Status | None:
+            was_needed = await recover_ledger(self.folder, without, _START_S, loss_after)
+            return was_needed and await self.operator.newest()  # of the job, and not of the queue
+
+        status = await self.with_the_core(recover())
         self.logbook.seen = None
         self.logbook.save(self.folder)
         return status
@@ -339,11 +339,6 @@ class Cluster:
             with self.logbook.outage(EVERY_NODE, restarts=False):
                 await self.changed.until(lambda: not is_paused())
 
-    def _roll(self) -> Roll:
-        sites = [node for name, node in self.nodes.items() if name in self.job.hospitals]
-        present = tuple(site.name for site in sites if site.pid and not site.is_paused)
-        return Roll(present, tuple(site.name for site in sites if site.name not in present))
-
     async def _keep_logbook(self, stretch: Stretch) -> None:
         """Saves as it goes, so that little is forgotten if the launcher is killed."""
         while True:
@@ -353,7 +348,5 @@ class Cluster:
             stretch.end = time_of_day_s()
             try:
                 self.logbook.save(self.folder)
-                if self.job.retire_after_s:
-                    write_roll(self.folder.launcher, self._roll())
             except OSError as error:
                 log.warning("cannot write to %s: %s", self.folder.launcher, error.strerror)

@@ -21,7 +21,7 @@ from splitledger.concurrency import Signal, now_s
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError, FatalError
-from splitledger.jobs.children import SPLITLEDGER, group_of, insist, started, status_of
+from splitledger.jobs.children import SPLITLEDGER, group_of, insist, start, status_of
 from splitledger.outcomes import Notes
 from splitledger.process import CHECKED_CODE
 
@@ -60,6 +60,15 @@ class NodeProcess:
     def is_paused(self) -> bool:
         return self._pauses > 0
 
+    @property
+    def job_pid(self) -> int | None:
+        """Of the process that a hospital or a trunk server has for the job."""
+        for pid in group_of(self.pid) if self.pid else ():
+            with contextlib.suppress(psutil.Error, OSError):
+                if psutil.Process(pid).ppid() == self.pid:
+                    return pid
+        return None
+
     async def run(self) -> None:
         """Keeps the node going until cancelled. Raises if it stops with an error."""
         short_lives = 0
@@ -67,7 +76,8 @@ class NodeProcess:
             await self._changed.until(lambda: not (self._downs or self.is_done or self.is_gone))
             started_s, log_start = now_s(), self._log_bytes()
             with Notes() as notes:
-                kind = notes.outcome(status := await self._live(notes)).kind
+                outcome = notes.outcome(await self._live(notes))
+            kind, status = outcome.kind, outcome.status
             if self.is_struck:
                 continue
             if status == 0 and role_of(self.name) == "hospital":
@@ -145,18 +155,18 @@ class NodeProcess:
             return
         usage, role = self.usage, role_of(self.name)
         with contextlib.suppress(psutil.Error, OSError):
-            pids = [self.pid] if role == "hospital" else group_of(self.pid)
+            pids, own = group_of(self.pid), self.job_pid or self.pid
             cpu_s = sum(sum(psutil.Process(pid).cpu_times()[:4]) for pid in pids)
             usage.cpu_s = max(usage.cpu_s, self._earlier_cpu_s + cpu_s)
             if role == "trunk" and is_thorough:
-                self._forks_bytes = _forks_bytes(self.pid)
-            peak_bytes = sum(map(_peak_rss_bytes, pids if role == "ledger" else [self.pid]))
+                self._forks_bytes = _forks_bytes(own) if own != self.pid else 0
+            peak_bytes = sum(map(_peak_rss_bytes, pids if role == "ledger" else [own]))
             usage.peak_rss_bytes = max(usage.peak_rss_bytes, peak_bytes + self._forks_bytes)
 
     def measure_idle(self) -> None:
-        if self.pid is not None:
+        if pid := self.job_pid:
             with contextlib.suppress(psutil.Error):
-                server = psutil.Process(self.pid)
+                server = psutil.Process(pid)
                 sizes = [each.memory_info().rss for each in (server, *server.children())]
                 self.usage.idle_rss_bytes = sum(sizes)
 
@@ -166,20 +176,22 @@ class NodeProcess:
         log.parent.mkdir(exist_ok=True)
         command = self._command(self.name, self._folder.node_file(self.name))
         variables = {CHECKED_CODE: self._logbook.code}
-        async with contextlib.AsyncExitStack() as stack:
-            stack.callback(self._set_pid, None)
-            with log.open("ab") as output:
-                options = {"stdout": output, "stderr": output, "process_group": 0}
-                process = await stack.enter_async_context(
-                    started(command, notes, variables, **options)
-                )
-            stack.callback(self.measure, is_thorough=True)
-            with contextlib.suppress(OSError):  # its threads, which it starts later, inherit this
-                os.sched_setaffinity(process.pid, self._cores)
-            self.is_struck, self._earlier_cpu_s = False, self.usage.cpu_s
-            self.usage.starts += 1
-            self._set_pid(process.pid)
+        with log.open("ab") as output:
+            process = start(
+                command, notes, variables, stdout=output, stderr=output, process_group=0
+            )
+        with contextlib.suppress(OSError):  # its threads, which it starts later, inherit this
+            os.sched_setaffinity(process.pid, self._cores)
+        self.is_struck, self._earlier_cpu_s = False, self.usage.cpu_s
+        self.usage.starts += 1
+        self._set_pid(process.pid)
+        try:
             return await status_of(process)
+        finally:
+            self.measure(is_thorough=True)
+            await insist(process.pid, signal.SIGKILL, "ZX")
+            process.wait()
+            self._set_pid(None)
 
     def _set_pid(self, pid: int | None) -> None:
         self.pid = pid

@@ -14,7 +14,7 @@
     logs/NAME.log             what each node printed
     authorities/              what signs certificates, and all that it has signed
     kits/NAME/                what `provision` has made for each node
-    launcher/                 what `run` itself remembers: its clock, the events it fired
+    launcher/                 what `run` itself remembers, and its nodes' copies of the queue
     jobs/NAME/                each later job, laid out like the kit itself; jobs/.queue/ lists them
     console/                  what the console has seen, and its token
     replayed/progress         how far `replay` has come in a kit
@@ -111,10 +111,13 @@ class RunFolder:
     def queue(self) -> Path:
         return self.root / "jobs" / ".queue"
 
-    @property
-    def known_servers(self) -> Path:
-        """Their addresses, as a site's `serve` has them from the queue."""
-        return self.queue / "servers.json"
+    def queue_of(self, name: str) -> Path:
+        """The nodes of a `run` share their folder, and each has its own copy of the queue."""
+        return self.launcher / "queues" / name if self.is_on_one_machine else self.queue
+
+    def known_servers(self, name: str) -> Path:
+        """Their addresses, as that node has them from the queue."""
+        return self.queue_of(name) / "servers.json"
 
     def later_job(self, name: str) -> "RunFolder":
         return RunFolder(self.root / "jobs" / name)
@@ -210,7 +213,7 @@ def load_kit(path: Path) -> NodeConfig:
     """
     config = load_node(node_file_in(path))
     with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
-        noted = RunFolder(Path(config.job).parent).known_servers.read_bytes()
+        noted = RunFolder(Path(config.job).parent).known_servers(config.name).read_bytes()
         known, own = msgspec.json.decode(noted, type=dict[str, Address]), config.servers
         return msgspec.structs.replace(config, servers=own | known | own)
     return config

@@ -118,8 +118,7 @@ async def _take_part(
     secret, voucher = credentials.secret(), credentials.voucher(config.run)
     key_records(credentials)
     _close_to_others(state)
-    is_served = turn is not None
-    if (has_ended or is_served) and (trained := as_trained(job, credentials.folder)) != job:
+    if (trained := as_trained(job, credentials.folder)) != job:
         log.warning("this job keeps the `scans.window` that it began with, and not the node file's")
         job = trained
     check_in_child(job, len(findings_of(job, config.name)), config.name, config.threads)
@@ -191,8 +190,7 @@ async def _take_part(
 
         def follow_policy() -> None:
             gate.require(with_labels=True)  # so that it ends even if it has nothing to send
-            is_total_new = gate.policy.max_total_label_epsilon not in (None, total)
-            if is_total_new and (credentials.job or is_served):
+            if gate.policy.max_total_label_epsilon not in (None, total):
                 raise FatalError("`policy.max_total_label_epsilon` is new, and must be checked.")
             if _acted_on(gate.policy) != _acted_on(began_with):
                 raise StartAgainError("its site's policy has changed")
@@ -220,7 +218,7 @@ async def _take_part(
             )
             ports = replace(ports, accept_studies=accept_studies, mirror=mirror_of(config))
             ports = replace(ports, note_joined=credentials.note_joined, turn=turn or 0)
-            ports = replace(ports, is_served=turn is not None and not has_ended)
+            ports = replace(ports, is_served=not has_ended)
             ports = replace(ports, job_records=JobRecordFiles(credentials.folder))
             ports = replace(ports, require_consent=require_consent)
             ports = replace(ports, in_flight=in_flight, checks_log=checks_log)

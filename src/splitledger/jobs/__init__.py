@@ -13,6 +13,7 @@ At every node:
     folders.py          a job's folder in a kit, and the snapshot that the job starts from
     duties.py           keeping a process for each of the node's duties
     children.py         one process, from its start to its end, also for `run`
+    spare.py            a fork that becomes the first of those, to save its imports
     keeping.py          whether the node still holds all of a job that has ended
 
 At a hospital:

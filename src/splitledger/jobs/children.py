@@ -6,40 +6,45 @@ The kernel kills it if its parent ends. The parent itself only ever stops it as 
 import asyncio
 import contextlib
 import os
-import signal
 import subprocess
 import sys
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
 import psutil
 
 from splitledger.allocator import preloading_tcmalloc
+from splitledger.jobs import spare
+from splitledger.jobs.spare import Spare
 from splitledger.outcomes import DESCRIPTOR, Notes, Outcome
 from splitledger.process import dying_with_us
 
 SPLITLEDGER = sys.executable, "-P", "-m", "splitledger"
 _LOOK_S = 0.05
+Process = subprocess.Popen[bytes] | Spare
 
 
 async def run_command(
     *arguments: object, is_quiet: bool = False, notes: Notes | None = None
 ) -> Outcome:
     """Runs `splitledger` to its end, in our process group, so a signal to that reaches both."""
-    command = [*SPLITLEDGER, *map(str, arguments)]
-    output = subprocess.DEVNULL if is_quiet else None
+    words, output = [*map(str, arguments)], subprocess.DEVNULL if is_quiet else None
     with contextlib.nullcontext(notes) if notes else Notes() as notes:
-        async with started(command, notes, {}, stdout=output) as process:
+        process: Process | None = spare.unused.pop() if spare.unused else None
+        if not (isinstance(process, Spare) and process.start(words, notes)):
+            process = start([*SPLITLEDGER, *words], notes, {}, stdout=output)
+        try:
             return notes.outcome(await status_of(process))
+        finally:
+            if process.poll() is None:
+                await _kill_with_its_children(process)
 
 
-@contextlib.asynccontextmanager
-async def started(
+def start(
     command: Sequence[str], notes: Notes, variables: dict[str, str], **options: Any
-) -> AsyncIterator[subprocess.Popen[bytes]]:
-    """The block ends only once nothing is left of the process, or of a group that it leads."""
-    process = subprocess.Popen(  # noqa: ASYNC220
+) -> subprocess.Popen[bytes]:
+    return subprocess.Popen(
         command,
         stdin=subprocess.DEVNULL,
         env=os.environ | preloading_tcmalloc() | variables | {DESCRIPTOR: str(notes.descriptor)},
@@ -47,17 +52,9 @@ async def started(
         preexec_fn=dying_with_us(),
         **options,
     )
-    try:
-        yield process
-    finally:
-        if "process_group" in options:
-            await insist(process.pid, signal.SIGKILL, "ZX")
-        elif process.poll() is None:
-            await _kill_with_its_children(process)
-        process.wait()
 
 
-async def _kill_with_its_children(process: subprocess.Popen[bytes]) -> None:
+async def _kill_with_its_children(process: Process) -> None:
     family: list[psutil.Process] = []
     with contextlib.suppress(psutil.Error, OSError):
         family = psutil.Process(process.pid).children(recursive=True)
@@ -70,10 +67,10 @@ async def _kill_with_its_children(process: subprocess.Popen[bytes]) -> None:
         await asyncio.sleep(_LOOK_S)
 
 
-async def status_of(process: subprocess.Popen[bytes]) -> int:
-    while process.poll() is None:
+async def status_of(process: Process) -> int:
+    while (status := process.poll()) is None:
         await asyncio.sleep(_LOOK_S)
-    return process.returncode
+    return status
 
 
 async def insist(group: int, number: int, states: str) -> None:

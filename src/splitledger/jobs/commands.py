@@ -137,7 +137,7 @@ async def _repeat_lost_orders(copy: QueueReplica, contacts: Contacts, only_tells
                 "`splitledger remove DIR %s --yes` again. To keep the job, delete %s instead.",
                 job.name,
                 job.name,
-                copy.kit.queue / f"{job.run}.*.order",
+                copy.queue_folder / f"{job.run}.*.order",
             )
         elif only_tells and isinstance(order, StopAt):
             log.warning(
@@ -303,7 +303,7 @@ def _keep_start(copy: QueueReplica, job: Queued, part: bytes | None) -> None:
 
 
 def submit(copy: QueueReplica, path: Path, name: str) -> Queued:
-    with tempfile.TemporaryDirectory(dir=copy.kit.queue, prefix="submitting-") as place:
+    with tempfile.TemporaryDirectory(dir=copy.queue_folder, prefix="submitting-") as place:
         draft = make_folder(Path(place, "network"))
         job, digest = offers.read_job(copy, path, name, draft)
 

@@ -45,7 +45,7 @@ def answer(copy: QueueReplica, job: Queued, says: Literal["approved", "declined"
 @contextlib.contextmanager
 def turn_to_answer(copy: QueueReplica, waits: bool = True) -> Iterator[None]:
     """One answer bears on another, so the site's commands and its `serve` take turns."""
-    with filelock.FileLock(copy.kit.queue / "answering", timeout=-1 if waits else 0):
+    with filelock.FileLock(copy.queue_folder / "answering", timeout=-1 if waits else 0):
         copy.read_again()
         yield
 

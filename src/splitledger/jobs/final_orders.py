@@ -45,7 +45,7 @@ def was_stopped(copy: QueueReplica, run: str) -> bool:
 def lost(copy: QueueReplica) -> list[Final]:
     """Returns the lost orders about the jobs that the queue has. A job comes after its heirs."""
     orders, runs = list[Final](), [*copy.queue.by_run]
-    for path in files_in(copy.kit.queue, "*.order"):
+    for path in files_in(copy.queue_folder, "*.order"):
         # A damaged note is like none, which costs something only after a restore.
         with contextlib.suppress(FileNotFoundError, msgspec.DecodeError, ValueError):
             noted = msgspec.msgpack.decode(path.read_bytes(), type=tuple[Final, int, bytes])
@@ -65,4 +65,4 @@ def lost(copy: QueueReplica) -> list[Final]:
 
 def _path(copy: QueueReplica, order: Final) -> Path:
     what = f"without-{order.site}" if isinstance(order, LeftOut) else type(order).__name__.lower()
-    return copy.kit.queue / f"{order.run}.{what}.order"
+    return copy.queue_folder / f"{order.run}.{what}.order"

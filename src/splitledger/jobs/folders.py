@@ -90,7 +90,7 @@ def state_of(copy: QueueReplica, job: Queued) -> Path:
 
 def note_servers(copy: QueueReplica) -> None:
     """For the first job, whose node file is not ours to write: see `load_kit`."""
-    _write(copy.kit.known_servers, msgspec.json.encode(copy.servers))
+    _write(copy.kit.known_servers(copy.config.name), msgspec.json.encode(copy.servers))
 
 
 def policy_of(copy: QueueReplica) -> Policy:

@@ -36,7 +36,7 @@ def kit_of(folder: RunFolder) -> RunFolder:
 
 
 async def installation_of(folder: RunFolder, must_ask: bool = False) -> QueueReplica | None:
-    """None under `run`, whose nodes keep no queue."""
+    """None under `run`, which has one job, so that it is enough to change that job."""
     if folder.is_on_one_machine:
         return None
     copy = commands.open_copy(kit_of(folder).root, "operator", "remove a trunk server")

@@ -34,6 +34,7 @@ class QueueReplica(QueueLog):
     def __init__(self, node_file: Path) -> None:
         self.node_file, self.config = node_file.resolve(), (config := load_node(node_file))
         self.kit = RunFolder(Path(config.job).parent)
+        self.queue_folder = self.kit.queue_of(config.name)
         self.credentials = own = Credentials(Path(config.credentials))
         if own.job:
             raise BadInputError(
@@ -41,7 +42,7 @@ class QueueReplica(QueueLog):
             )
         core, edge = map(Certificate.read, (own.core_authority, own.edge_authority))
         first = load_job(Path(config.job)).grown(config.admitted)
-        folder = make_folder(self.kit.queue)
+        folder = make_folder(self.queue_folder)
         super().__init__(folder, Alliance(config.run, first, (core.der, edge.der)))
         self._lists, self._is_a_site = lists_of(own), role_of(config.name) == "hospital"
         self._viewed: tuple[object, Alliance] = None, self._log  # how things stood, and the view
@@ -63,7 +64,7 @@ class QueueReplica(QueueLog):
     @property
     def is_in_use(self) -> bool:
         """Whether this node has heard anything of the queue."""
-        return bool(self.count) or has_a_queue(self.kit.queue)
+        return bool(self.count) or has_a_queue(self.queue_folder)
 
     def read_again(self) -> None:
         """Takes up what another process has put in the folder, or in the revocation lists."""
@@ -177,7 +178,7 @@ class QueueReplica(QueueLog):
 
     def approval_mark(self, run: str) -> Mark:
         """Returns the mark that is intact if `approve` was given since the kit's last restore."""
-        return Mark(self.kit.queue / f"{run}.mark", self.kit.queue / f"{run}.note")
+        return Mark(self.queue_folder / f"{run}.mark", self.queue_folder / f"{run}.note")
 
     def record(self, answer: Answer) -> None:
         """Stores an answer, by which the hospital goes even if no server ever hears of it."""

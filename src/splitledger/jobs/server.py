@@ -70,7 +70,7 @@ class Server(Node):
     def __init__(self, copy: QueueReplica, contacts: Contacts, log_format: str, door: Door) -> None:
         super().__init__(copy, contacts, log_format)
         self._door, self._inboxes = door, f"@splitledger-{secrets.token_hex(8)}"
-        self._revocations, bookmarks = door.trust.revocations, BookmarkFile(copy.kit.queue)
+        self._revocations, bookmarks = door.trust.revocations, BookmarkFile(copy.queue_folder)
         self._follower = QueueFollower(
             self._name, copy, bookmarks, contacts.hear, copy.sign, self._waits, self._learn
         )
@@ -147,7 +147,7 @@ class Server(Node):
         """Only a job that retires its absent hospitals needs to know whose `serve` runs."""
         retiring = [job.job for job in self._copy.queue.open if job.job.retire_after_s]
         hospitals = (name for job in retiring for name in job.hospitals)
-        folder, roll = self._copy.kit.queue, self._door.roll(hospitals)
+        folder, roll = self._copy.queue_folder, self._door.roll(hospitals)
         if not retiring:
             roll = Roll(other_wires=roll.other_wires)
         await asyncio.to_thread(write_roll, folder, roll)
@@ -267,7 +267,7 @@ class Server(Node):
             if self._is_whole(self._keeping(job)) and await has_decayed(self._state_of(job)):
                 self._lacking.setdefault(job.run, REFILL_TURN_S)
                 self._have_checked_again(self._keeping(job))
-                reserve_path(self._copy.kit.queue, job.run).unlink(missing_ok=True)
+                reserve_path(self._copy.queue_folder, job.run).unlink(missing_ok=True)
 
     async def _after_reading(self) -> str:
         """Returns the repairs that are due, by a fresh reading of the closed jobs."""
@@ -375,7 +375,7 @@ class Server(Node):
         )
         share = Share(
             f"{self._inboxes}/{job.label}",
-            str(copy.kit.queue),
+            str(copy.queue_folder),
             copy.machines.zones,
             copy.queue.generation,
             self._api.generation_of(job),
@@ -417,6 +417,10 @@ class ServerForOneJob(ForOneJob, Server):
     def __init__(self, copy: QueueReplica, contacts: Contacts, log_format: str, door: Door) -> None:
         super().__init__(copy, contacts, log_format, door)
         self._only = copy.config.run
+
+    async def _start_up(self) -> None:
+        if len(self._copy.queue.jobs) > 1:
+            await super()._start_up()
 
     def _is_in(self, job: Queued) -> bool:
         """The job's process finds out by itself that it has left, and says how."""

@@ -16,7 +16,7 @@ async def serve(
 ) -> None:
     copy = QueueReplica(node_file)
     config, role = copy.config, role_of(copy.config.name)
-    with exclusive(copy.kit.queue):
+    with exclusive(copy.queue_folder):
         door = Door(copy.credentials, config.servers, config.listen) if role == "trunk" else None
         with Contacts(copy, config.queue_egress_path, door) as contacts:
             if door:

@@ -1,7 +1,8 @@
 """All that `splitledger start` adds to `serve`: it is for one job, and exits when that has ended.
 
 It begins no other job, but keeps and repairs them all. Its exit status is that of the job's
-process, which is started again only if a signal has ended it.
+process, which is started again only if a signal has ended it. `run` starts every hospital and trunk
+server in this way.
 """
 
 import asyncio
@@ -16,7 +17,7 @@ from splitledger.jobs import consent
 from splitledger.jobs.duties import Duty, Node, Work
 from splitledger.jobs.folders import policy_of
 from splitledger.jobs.site import Site
-from splitledger.outcomes import Outcome
+from splitledger.outcomes import Outcome, has_a_parent
 from splitledger.protocol.queue import Queued
 
 log = logging.getLogger(__name__)
@@ -25,8 +26,8 @@ log = logging.getLogger(__name__)
 class JobEndedError(Exception):
     """Ends `start` with the exit status of its job's process, which has said why if it began."""
 
-    def __init__(self, status: int, refusal: BadInputError | None = None) -> None:
-        self.status, self.refusal = status, refusal
+    def __init__(self, outcome: Outcome, refusal: BadInputError | None = None) -> None:
+        self.outcome, self.status, self.refusal = outcome, outcome.status, refusal
 
 
 class ForOneJob(Node):
@@ -39,7 +40,7 @@ class ForOneJob(Node):
     def _ends_with(self, duty: Duty) -> bool:
         raise NotImplementedError
 
-    async def _end(self, duty: Duty, outcome: Outcome, end: JobEndedError) -> None:
+    async def _end(self, duty: Duty, end: JobEndedError) -> None:
         raise end
 
     async def _until_prepared(self, duty: Duty) -> None:
@@ -53,7 +54,9 @@ class ForOneJob(Node):
     async def _run_once(self, duty: Duty) -> Outcome:
         outcome = await super()._run_once(duty)
         if outcome.status >= 0 and self._ends_with(duty):
-            await self._end(duty, outcome, JobEndedError(outcome.status, self._refusal))
+            await self._end(duty, JobEndedError(outcome, self._refusal))
+        if outcome.status < 0 and has_a_parent():  # which counts the deaths, and starts it again
+            raise JobEndedError(outcome)
         return outcome
 
 
@@ -97,10 +100,10 @@ class SiteForOneJob(ForOneJob, Site):
             consent.require_within_total(self._copy, self._own, policy)
         return ""
 
-    async def _end(self, duty: Duty, outcome: Outcome, end: JobEndedError) -> None:
-        if outcome.kind == "retired":
+    async def _end(self, duty: Duty, end: JobEndedError) -> None:
+        if end.outcome.kind == "retired":
             await self._finish(duty, is_retired=True)
-        elif outcome.status:
+        elif end.status:
             self._failed_s[duty.run] = now_s()
         else:
             await self._note_whole(Duty(duty.run, duty.attempt))
@@ -119,7 +122,7 @@ class SiteForOneJob(ForOneJob, Site):
             return FatalError("This hospital has declined its job, or has been left out of it.")
         if job.failure and not job.has_final_snapshot:
             return FatalError(f"The job has failed, because {job.failure}. Tell the operator.")
-        return JobEndedError(0) if job.is_removed else None
+        return JobEndedError(Outcome("done")) if job.is_removed else None
 
     async def _exit_once_all_is_kept(self) -> None:
         if not (reason := self._reason_to_exit()):

@@ -32,12 +32,12 @@ class Standing(NamedTuple):
 class Twins:
     def __init__(self, copy: QueueReplica, contacts: Contacts) -> None:
         self._copy, self._contacts = copy, contacts
-        self._replaced_note = copy.kit.queue / "replaced"
+        self._replaced_note = copy.queue_folder / "replaced"
         self._process, self._began_s = secrets.token_bytes(16), time.monotonic()
         self._not_newer = {self._process, *(each.process for each in copy.servings)}
         self._servings: set[Serving] = set()
         self._may_be_restored = copy.mark.was_made and not copy.mark.is_intact
-        self._note = copy.kit.queue / "standing"
+        self._note = copy.queue_folder / "standing"
         noted = copy.mark.is_intact and read_line(self._note)  # or the kit is a new copy
         self._standing = msgspec.json.decode(noted, type=Standing) if noted else None
         self._was_newest: bool | None = None  # when it had heard all, after this start

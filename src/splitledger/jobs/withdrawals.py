@@ -24,7 +24,7 @@ class Withdrawals:
         return [(site, answer) for site, answer, _ in self._held.values()]
 
     def read(self) -> None:
-        for path in files_in(self._copy.kit.queue, "*.withdrawal"):
+        for path in files_in(self._copy.queue_folder, "*.withdrawal"):
             if (notice := decode_notice(path.read_bytes())) and (found := self._in(notice)):
                 self._held[path.name] = *found, notice
 
@@ -32,7 +32,9 @@ class Withdrawals:
         """Stores the notice if it is a withdrawal, and returns whether it is."""
         if not (found := self._in(notice)):
             return False
-        path = make_folder(self._copy.kit.queue) / f"{notice.statement.run}.{found[0]}.withdrawal"
+        path = (
+            make_folder(self._copy.queue_folder) / f"{notice.statement.run}.{found[0]}.withdrawal"
+        )
         await asyncio.to_thread(write_durably, path, encode(notice), is_shared=True)
         self._held[path.name] = *found, notice
         return True
@@ -40,7 +42,7 @@ class Withdrawals:
     async def hand_in(self) -> None:
         for name, (*_, notice) in [*self._held.items()]:
             if await self._follower.submit(notice):
-                (self._copy.kit.queue / name).unlink(missing_ok=True)
+                (self._copy.queue_folder / name).unlink(missing_ok=True)
                 del self._held[name]
 
     def _in(self, notice: Notice) -> tuple[str, Answer] | None:

@@ -21,8 +21,8 @@ The operator's folder may know of a generation that no server has, because the s
 been restored from a backup. Its cut is a position in a log that is lost. So that generation is
 never passed on: the logs are measured afresh, and the new generation gets a number beyond it.
 
-Under `serve` the ledger holds the queue and the logs of some jobs. The steps are then taken with
-each server's `serve`, and in the second, every one of those logs is measured and cut by itself.
+The ledger holds the queue and the logs of some jobs. So the steps are taken with each server's
+`serve`, and in the second, every one of those logs is measured and cut by itself.
 """
 
 import asyncio
@@ -83,10 +83,10 @@ async def recover_ledger(
         def operator_of(label: str) -> Operator:
             return operators.enter_context(contextlib.closing(Operator(config, label)))
 
-        is_served = not folder.is_on_one_machine and await operator_of(QUEUE).finds_a_server()
-        operator = operator_of(QUEUE if is_served or authorities.generation.cuts else "")
-        kind = _ServedRecovery if is_served or authorities.generation.cuts else _Recovery
-        return await kind(operator, authorities, without, loss_after, operator_of).run(start_s)
+        recovery = _ServedRecovery(
+            operator_of(QUEUE), authorities, without, loss_after, operator_of
+        )
+        return await recovery.run(start_s)
 
 
 def _latest_roster(survey: Survey) -> Roster:

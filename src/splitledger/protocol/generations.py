@@ -49,7 +49,7 @@ class Generation(msgspec.Struct, frozen=True):
         return self.number, self.is_ending
 
     def cuts_at(self, number: int) -> dict[str, int]:
-        """Without `serve`, the ledger is the first job's log and nothing else."""
+        """In old folders, the ledger is the first job's log and nothing else."""
         return self.cuts.get(number, {"": self.ends[number]})
 
     def of_job(

@@ -4,7 +4,7 @@
 can talk to it, so it must not be retired as absent while it waits for its upgrade.
 
 Nor must a hospital be retired that runs but asks for no news, as when it reads its scans or its
-egress record has no room. The `serve` or `run` of this server keeps a *roll* of those.
+egress record has no room. The `serve` of this server keeps a *roll* of those.
 
 A hospital that was heard steadily until it hung up its last connection has really stopped: see
 `transport/visits.py`. The roll keeps these *departures*, for a coordinator that was elected, or

@@ -5,8 +5,7 @@ the ledger between an `Open` and its `Close`. Every entry in that stretch takes 
 job's log, and those of other logs are void there. So a position in the log is one in the ledger
 plus a constant, and a server can begin to read anywhere.
 
-The job that was provisioned is open from the ledger's beginning, and its entries have no label. So
-under `run`, which has no other job, the ledger and the log are the same thing.
+The job that was provisioned is open from the ledger's beginning, and its entries have no label.
 """
 
 import msgspec

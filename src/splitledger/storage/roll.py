@@ -1,4 +1,4 @@
-"""The file by which `serve` or `run` tells a trunk server's process which hospitals run."""
+"""The file by which `serve` tells a trunk server's process which hospitals run."""
 
 import contextlib
 import os

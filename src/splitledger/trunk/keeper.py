@@ -76,7 +76,6 @@ class ServerPorts:
     disk: Callable[[], messages.Disk | None] = lambda: None  # as it was lately, for the console
     rounds_bytes: int = 0  # that computing rounds takes, whatever the trunk's size
     can_be_dialled: Callable[[], bool] = lambda: True  # old connections outlive a certificate
-    is_under_serve: bool = False
     zones: Zones = NO_ZONES  # of its node file
     sightings: Sightings = field(default_factory=Sightings)
     stripe_bytes: int = 0  # that a connection takes while it moves a stripe of a payload

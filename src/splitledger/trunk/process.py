@@ -11,7 +11,6 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from splitledger.concurrency import Waits, first_cause, now_s, race
-from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job, load_job
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import CLOSED_BUILD_S, LOOK_S
@@ -20,7 +19,6 @@ from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.network.approval import require_code
 from splitledger.ledger.client import EtcdLedger, members_nearest_first
-from splitledger.ledger.succession import until_replaced
 from splitledger.monitoring.cores import Cores
 from splitledger.outcomes import Flag, is_raised, tell_parent
 from splitledger.process import ThreadWorkers, live_in
@@ -28,7 +26,6 @@ from splitledger.protocol.budget import holds_a_pass, left_by_rounds
 from splitledger.protocol.machines import FEWEST_ZONES, Machines
 from splitledger.protocol.models import ModelError, TrunkSizes
 from splitledger.protocol.sightings import Sightings
-from splitledger.protocol.turns import FIRST_TURN
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import (
     PartFiles,
@@ -45,7 +42,6 @@ from splitledger.storage.room import Gauge
 from splitledger.storage.stamps import WatchedRecords, stamp_of
 from splitledger.storage.stored_note import StoredNote
 from splitledger.transport.network import TlsNetwork
-from splitledger.transport.routes import is_inbox
 from splitledger.transport.session import CHUNK_BYTES
 from splitledger.transport.upkeep import keep_up, watch
 from splitledger.trunk.calls import AwaitedWorkers
@@ -110,14 +106,11 @@ def check_budget(job: Job, path: Path, sizes: TrunkSizes) -> None:
     )
 
 
-async def run_server(config: NodeConfig, share: Share | None = None) -> None:
-    """Without a `share` from `serve`, it runs the first job and has the ledger to itself."""
-    if share:
-        config = replace(config, listen=share.listen, zones=share.zones)
-    closing = share.closing if share else None
+async def run_server(config: NodeConfig, share: Share) -> None:
+    config, closing = replace(config, listen=share.listen, zones=share.zones), share.closing
     job, credentials = load_job(Path(config.job)), Credentials(Path(config.credentials))
 
-    is_measured = bool(share and share.generation.is_ending)  # by `recover`
+    is_measured = share.generation.is_ending  # by `recover`
     known = closing or Closing(0, 0, (), is_whole=False)
 
     def run_closed(server: Keeper) -> Work:
@@ -150,7 +143,7 @@ async def run_server(config: NodeConfig, share: Share | None = None) -> None:
         log.warning("only keeps this job's log and replicas, until its code has built the network")
         return bool(await race(only_keep(wanted), until_needed()))
 
-    async def store_the_log(share: Share) -> None:
+    async def store_the_log() -> None:
         await _until_others_write(share)
         make = functools.partial(Keeper, config.name, config.run, job, None)
         await _live(config, job, make, Keeper.run_while_starting, is_open=False, share=share)
@@ -171,7 +164,7 @@ async def run_server(config: NodeConfig, share: Share | None = None) -> None:
             model.limit_bytes = server.bytes_for_passes
             work = run_closed(server) if closing else server.run()
             sharing = []
-            if share and not closing:
+            if not closing:
                 sizes = model.sizes.weights_bytes, model.sizes.frozen_bytes
                 note = reserve_path(Path(share.queue), config.run)
                 sharing = [_keep_sharing(server, model, share), keep_reserving(note, *sizes)]
@@ -186,8 +179,8 @@ async def run_server(config: NodeConfig, share: Share | None = None) -> None:
         start = credentials.starting_weights()
         with contextlib.closing(ForkedTrunk(job, start, Path(config.state))) as model:
             del start  # which the fork server has now
-            if share and not (closing or is_measured):
-                await race(model.until_built(), store_the_log(share))
+            if not (closing or is_measured):
+                await race(model.until_built(), store_the_log())
             if not (closing or is_measured) or await is_needed(model):
                 await compute(model)
     except (BadInputError, FatalError, ModelError, MemoryError) as error:
@@ -226,12 +219,8 @@ async def _keep_reading_the_roll(folder: Path, sightings: Sightings) -> None:
         await asyncio.sleep(LOOK_S)
 
 
-def _window(
-    config: NodeConfig, job: Job, label: str, ledger: EtcdLedger, share: Share | None
-) -> Window:
+def _window(config: NodeConfig, job: Job, label: str, ledger: EtcdLedger, share: Share) -> Window:
     is_old = job.versions.rules == 1
-    if not share:
-        return Window(ledger, config.run, label, [FIRST_TURN], is_of_an_old_run=is_old)
 
     def open_through() -> int:
         mark = BookmarkFile(Path(share.queue)).read()
@@ -246,13 +235,10 @@ async def _live(
     make: Callable[[ServerPorts], K],
     run: Callable[[K], Work],
     is_open: bool,
-    share: Share | None = None,
+    share: Share,
     rounds_bytes: int = 0,
 ) -> None:
-    """Makes a server for each generation of the ledger, and runs it.
-
-    Under `serve` there is only one, as `serve` starts another process for the next.
-    """
+    """Makes a server and runs it, for one generation of the ledger."""
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     members = members_nearest_first(config)
     names = {member.client: name for name, member in config.members.items()}
@@ -265,17 +251,16 @@ async def _live(
     true_log: list[bytes] = []  # another server's, which is to replace a blanked one
 
     def is_room_reserved() -> bool:
-        return bool(share and share.closing and is_reserved(Path(share.queue), state))
+        return bool(share.closing and is_reserved(Path(share.queue), state))
 
-    async def serve_a_generation(network: TlsNetwork, waits: Waits) -> None:
-        revocations = network.trust.revocations
-        generation = share.generation if share else revocations.generation
-        tls = revocations.guard(credentials.client_context())
+    async def serve_on(network: TlsNetwork, waits: Waits) -> None:
+        generation = share.generation
+        tls = network.trust.revocations.guard(credentials.client_context())
         async with contextlib.AsyncExitStack() as stack:
             opening = own_records(state, owner, waits, WatchedRecords)
             records = await stack.enter_async_context(opening)
             assert isinstance(records, WatchedRecords)
-            ledger = EtcdLedger(members, tls, share.ledger if share else generation.number, names)
+            ledger = EtcdLedger(members, tls, share.ledger, names)
             stack.push_async_callback(ledger.close)
             files = stack.enter_context(contextlib.closing(BlobFiles(state)))
             blobs, parts = BlobStore(files), PartFiles(state, waits)
@@ -292,7 +277,6 @@ async def _live(
                 gauge.read,
                 rounds_bytes,
                 can_be_dialled=lambda: not network.trust.certificate_obstacle,
-                is_under_serve=is_inbox(config.listen or ""),
                 zones=config.zones,
                 sightings=network.sightings,
                 stripe_bytes=CHUNK_BYTES,
@@ -300,7 +284,7 @@ async def _live(
                 stamp_of_part=lambda number: stamp_of(part_path(state, number)),
                 are_records_as_written=records.are_as_written,
                 reread_records=records.reread,
-                zoned_s=share.zoned_s if share else 0,
+                zoned_s=share.zoned_s,
                 is_doubted=lambda: not is_raised(Flag.CHECKED),
                 vouch=lambda: tell_parent(Flag.CHECKED),
                 is_room_reserved=is_room_reserved,
@@ -314,19 +298,12 @@ async def _live(
             true_log.clear()
             note = StoredNote(credentials.folder, config.run, generation.number)
             archive.note_stored(note.position)
-            reached = share.closing.reached if share and share.closing else 0
+            reached = share.closing.reached if share.closing else 0
             is_due = records.read("checkpoint", 0) is None or archive.state.position < reached
             beyond_a_gap: Found = {}
             left_out = take_back_if_due(archive, state, is_due, beyond_a_gap.update)
             network.trust.has_left = lambda name: name in server.archive.state.retired
-            later = (
-                []
-                if share
-                else [until_replaced(generation.rank, revocations, credentials, members)]
-            )
-            parents = Path(share.queue) if share else RunFolder(Path(config.job).parent).launcher
-            if is_open and (share or job.retire_after_s):
-                later.append(_keep_reading_the_roll(parents, network.sightings))
+            roll = [_keep_reading_the_roll(Path(share.queue), network.sightings)] if is_open else []
             await race(
                 run(server),
                 keep_up(network, waits) if is_open else watch(network, waits),
@@ -335,29 +312,24 @@ async def _live(
                 start_again_for(left_out, archive),
                 keep_taking_back(archive, beyond_a_gap),
                 records.start_again_if_touched(),
-                *later,
+                *roll,
             )
-            if share:  # the job is closed, and all of it is here
-                facts = archive.durable, archive.state.saved, not archive.state.finished
-                LogEnd(generation.number, *facts).write(state)
+            # The job is closed, and all of it is here.
+            facts = archive.durable, archive.state.saved, not archive.state.finished
+            LogEnd(generation.number, *facts).write(state)
 
     async def serve(waits: Waits) -> None:
         network = TlsNetwork(credentials, config.servers, config.listen, takes_orders=is_open)
         with contextlib.closing(network):
-            while True:
-                before = network.trust.revocations.generation
-                try:
-                    await serve_a_generation(network, waits)
-                except Exception as error:
-                    if isinstance(blanked := first_cause(error), BlankedLogError):
-                        # Also the damaged records, or it would take the blanked log back from them.
-                        records = [*files_in(state, "damaged-*"), *record_files(state)]
-                        log.warning("moves its log to %s", move_aside(records, state, "blanked"))
-                        true_log[:] = blanked.true_log
-                    raise
-                if share or network.trust.revocations.generation == before:
-                    return
-                log.warning("restarts, because the operator is recovering the ledger")
+            try:
+                await serve_on(network, waits)
+            except Exception as error:
+                if isinstance(blanked := first_cause(error), BlankedLogError):
+                    # Also the damaged records, or it would take the blanked log back from them.
+                    records = [*files_in(state, "damaged-*"), *record_files(state)]
+                    log.warning("moves its log to %s", move_aside(records, state, "blanked"))
+                    true_log[:] = blanked.true_log
+                raise
 
     try:
         await live_in(state, serve)

@@ -357,7 +357,7 @@ class TrunkServer(Keeper):
 
     async def _propose_for(self, channel: Channel, request: Propose) -> None:
         entry = request.entry
-        is_own_serve = self._ports.is_under_serve and channel.peer == self._name
+        is_own_serve = channel.peer == self._name
         if not may_propose(channel.peer, entry, is_own_serve):
             raise DeclinedError("forbidden")
         if request.seen:

@@ -42,7 +42,7 @@ class _NotYetError(Exception):
 @functools.lru_cache(maxsize=1)
 def holds_back(copy: QueueReplica) -> bool:
     """Says whether this server's own files show that the first job must not run for now."""
-    return not OldQueue(copy, notice_files(copy.kit.queue)).is_first_running
+    return not OldQueue(copy, notice_files(copy.queue_folder)).is_first_running
 
 
 async def imported(copy: QueueReplica, contacts: Contacts, carry: Carry) -> Imported | str:

@@ -132,7 +132,7 @@ async def _gathered_at(copy: QueueReplica) -> Gathered:
 
 
 def _own_holdings(copy: QueueReplica) -> Holdings:
-    old = OldQueue(copy, files := notice_files(copy.kit.queue))
+    old = OldQueue(copy, files := notice_files(copy.queue_folder))
     past = {each.job.run for each in old.begun if not each.may_go_on}
     jobs = _later_jobs(copy).items()
     return Holdings(files, {run: _stored_log(config) for run, config in jobs if run not in past})
@@ -166,7 +166,7 @@ def forget_a_removed_ledger(copy: QueueReplica) -> None:
     The member's note of how far that ledger had come would otherwise make it wait for `recover`.
     """
     run, done = copy.config.run, copy.credentials.folder / SAW_REMOVAL
-    if not done.exists() and OldQueue(copy, notice_files(copy.kit.queue)).was_deleted(run):
+    if not done.exists() and OldQueue(copy, notice_files(copy.queue_folder)).was_deleted(run):
         for note in files_in(copy.credentials.folder, f"reached-{run}-*"):
             note.unlink()
         write_durably(done, b"")
@@ -186,7 +186,7 @@ async def at_a_member(copy: QueueReplica) -> None:
             wanted = await _receive(channel, _Wanted)
             for ledger in (each for each in wanted.ledgers if each not in read):
                 read[ledger] = await asyncio.to_thread(read_disk, *ledger)
-            files = notice_files(copy.kit.queue) if wanted.lacks_notices else []
+            files = notice_files(copy.queue_folder) if wanted.lacks_notices else []
             await _send(channel, ([read[ledger] for ledger in wanted.ledgers], files))
         satisfied.update([server] * wanted.is_imported)
 
@@ -206,7 +206,7 @@ async def at_a_member(copy: QueueReplica) -> None:
 
 def _later_jobs(copy: QueueReplica) -> dict[str, NodeConfig]:
     """Returns this node's file for each later job that it has laid out, by run."""
-    folders = map(RunFolder, files_in(copy.kit.queue.parent, "*"))
+    folders = map(RunFolder, files_in(copy.queue_folder.parent, "*"))
     paths = filter(Path.exists, (each.node_file(copy.config.name) for each in folders))
     return {config.run: config for config in map(load_node, paths)}
 

@@ -1,6 +1,6 @@
 """A member's calls to the trunk servers, which are all that an operator reaches.
 
-It tells them what it waits for, and swaps revocation lists with them. A server under `serve` is
+It tells them what it waits for, and swaps revocation lists with them. A server is
 several processes, and each needs both. So the member calls `serve`, and every open job that `serve`
 names. That is all that it knows of jobs. It also offers each of them a way round a cut link.
 """
@@ -44,7 +44,7 @@ class Calls:
             network.close()
 
     async def run(self, generation: int, keep_checking_in: CheckIns) -> None:
-        queue = {} if self._kit.is_on_one_machine else {QUEUE: generation}
+        queue = {QUEUE: generation}
         wanted, changed = queue | {"": generation}, Signal()  # the logs' generations, by label
 
         def heed(label: str, told: Addresses) -> None:
@@ -72,8 +72,7 @@ class Calls:
                 calls = itertools.starmap(call, called.items())
                 await race(changed.until(lambda: wanted != called), *calls)  # noqa: B023
 
-        noting = [self._keep_noting_servers()] if queue else []
-        await race(call_all(), watch(self._network(""), Waits()), *noting)
+        await race(call_all(), watch(self._network(""), Waits()), self._keep_noting_servers())
 
     def _network(self, label: str) -> TlsNetwork:
         if label not in self._networks:
@@ -83,12 +82,12 @@ class Calls:
 
     async def _keep_noting_servers(self) -> None:
         """Those of its node file may all have left by its next start: see `load_kit`."""
-        noted = self._config.servers
+        noted, path = self._config.servers, self._kit.known_servers(self._config.name)
         while True:
             await asyncio.sleep(LOOK_S)
             if (servers := self._servers) != noted:
                 with contextlib.suppress(OSError):  # then it tries again
-                    make_folder(self._kit.queue)
+                    make_folder(path.parent)
                     content = msgspec.json.encode(servers)
-                    await asyncio.to_thread(write_durably, self._kit.known_servers, content)
+                    await asyncio.to_thread(write_durably, path, content)
                     noted = servers

@@ -17,7 +17,6 @@ from splitledger.protocol.messages import RaftRole
 from splitledger.protocol.notices import decode_notice, ends_turn
 from splitledger.protocol.ports import Ledger, LedgerGapError, LedgerUnavailableError, TrimmedError
 from splitledger.protocol.release import QUEUE
-from splitledger.protocol.steps import MOST_NUMBER
 from splitledger.protocol.turns import ARCHIVED, Turn, labelled, unlabelled
 
 
@@ -30,18 +29,15 @@ class Window:
         run: str,
         label: str,
         turns: Sequence[Turn],
-        last_turn: int = 0,
-        open_through: Callable[[], int] | None = None,
+        last_turn: int,
+        open_through: Callable[[], int],
         is_of_an_old_run: bool = False,
     ) -> None:
-        """`open_through` returns how far `serve` has read the ledger without the last turn ending.
-
-        It is None if there is no `serve`, and so no other job.
-        """
+        """`open_through` says how far `serve` has read the ledger without the last turn ending."""
         self._ledger, self._run, self._label = ledger, run, label
         self._turns, self._last_turn, self._open_through = turns, last_turn, open_through
         self._is_of_an_old_run = is_of_an_old_run
-        self._inside = 0 if open_through else MOST_NUMBER  # a position in the ledger
+        self._inside = 0  # a position in the ledger
         self._has_ended = False
 
     async def append(self, proposal: bytes) -> int:
@@ -52,10 +48,7 @@ class Window:
 
     async def trim(self, through: int) -> None:
         """Only `serve` knows what the other logs still need."""
-        if self._open_through:
-            await self._ledger.append(labelled(ARCHIVED, encode((self._run, through))))
-        else:
-            await self._ledger.trim(through)
+        await self._ledger.append(labelled(ARCHIVED, encode((self._run, through))))
 
     def heed(self, position: int, slow: Collection[str]) -> None:
         self._ledger.heed(self._turns[-1].in_ledger(position) if self._turns else 0, slow)
@@ -114,7 +107,7 @@ class Window:
 
     def _inside_up_to(self, wanted: int) -> int:
         """Returns the furthest position, up to this one, that is known to be in the open turn."""
-        if self._inside < wanted and self._open_through:
+        if self._inside < wanted:
             self._inside = max(self._inside, self._turns[-1].opened_at, self._open_through())
         return min(wanted, self._inside)
 
