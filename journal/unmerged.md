@@ -21,6 +21,11 @@ Until the lanes are merged, nothing streams. The passes offer tiles, but their c
 | beadade7 | 57.0, 94.2 and 123.6 | 1.6 s |
 | c37a928f, with homes, tiles and paced commits | 105.6, 105.0 and 126.1 | 2.3 s |
 
+The whole main job ran once with nine faults and a snapshot, on 69781061, which has the fixes of the known faults but no homes. A server, the ledger's leader and the coordinator were killed.
+A server, a hospital and a member were wiped. A hospital was paused, a server was cut off, and another was rolled back. The job saved 100,000 steps and refused 221,
+with a mean held-out AUROC of 0.907. `verify` passed, and `replay` was identical at every party. It shared 12 cores with the test suite, so its 35 steps a second
+and its longest gap, of 38 s, say nothing of the product's speed.
+
 ## Leads
 
 - Without groups, `benchmarks.networks resnet50 --side 32 --batch 4` refused 130 to 216 steps as `not-ready`, and had gaps of up to 29 s. We have not run
