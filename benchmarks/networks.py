@@ -106,12 +106,14 @@ def progress(log: Log, looks: list[Look], first: int) -> Figures:
         - max(ended_s[before], next(look.time_s for look in looks if look.saved >= steps[version]))
         for before, version in itertools.pairwise(timed)
     ]
-    staleness = [step.staleness for step in log.facts(Saved)[steps[timed[0]] : steps[timed[-1]]]]
+    steps_timed = log.facts(Saved)[steps[timed[0]] : steps[timed[-1]]]
+    staleness = [step.staleness for step in steps_timed]
     saved_s = sorted({look.saved: look.time_s for look in reversed(looks) if look.saved}.values())
     return {
         "studies_per_s": round(rate * log.job.batch_size, 2),
         "timed_s": round(ended_s[timed[-1]] - ended_s[timed[0]]),
         "steps": len(staleness),
+        "steps_a_stored_sum": round(len(steps_timed) / sum(e.leads for e in steps_timed), 2),
         "rounds": timed[-1] - timed[0],
         "round_s": _spread(rounds_s),
         "staleness": _spread(staleness),
@@ -130,6 +132,7 @@ class _Costs:
         self.readings: list[tuple[Look, meter.Spent]] = []  # at the ends of the timed rounds
         self._memory_bytes: collections.Counter[str] = collections.Counter()
         self._weighed_s = 0.0
+        self._moved: list[tuple[int, int]] = []  # bytes on the loopback and to disks, at each
 
     def is_enough(self, looks: list[Look]) -> bool:
         if self._training.poll() is not None:
@@ -138,6 +141,7 @@ class _Costs:
             return False
         if not self.readings or looks[-1].version > self.readings[-1][0].version:
             self.readings.append((looks[-1], self._spent()))
+            self._moved.append(self._bytes_moved())
             if time.time() - self._weighed_s > _MEMORY_LOOK_S:
                 self._weigh()
         return self.readings[-1][0].time_s - self.readings[0][0].time_s >= self._asked.seconds
@@ -149,12 +153,26 @@ class _Costs:
             cores[work] += (share := spent_s / (last.time_s - first.time_s))
             cores["of all that, in the kernel"] += share if mode == "system" else 0
         beside_passes = cores["rounds"] + cores["servers' other work"]
+        moved = zip(("loopback", "written"), self._moved[0], self._moved[-1], strict=True)
         return {
+            "mb_a_step": {
+                what: round((end - start) / (last.saved - first.saved) / 1e6, 1)
+                for what, start, end in moved
+            },
             "cores": {work: round(share, 2) for work, share in sorted(cores.items())},
             "cpu_s_a_pass": round(cores["passes"] / steps_per_s, 3),
             "servers_cpu_s_beside_a_pass": round(beside_passes / steps_per_s, 3),
             "pss_mib": {name: size >> 20 for name, size in sorted(self._memory_bytes.items())},
         }
+
+    def _bytes_moved(self) -> tuple[int, int]:
+        """The loopback is the whole machine's, and also carries the cut."""
+        written = 0
+        for process in meter.family([self._training.pid]):
+            with contextlib.suppress(psutil.Error):
+                is_server = meter.role_of(process.cmdline()) == "trunk"
+                written += process.io_counters().write_bytes if is_server else 0
+        return psutil.net_io_counters(pernic=True)["lo"].bytes_sent, written
 
     def _spent(self) -> meter.Spent:
         spent: meter.Spent = collections.Counter()

@@ -133,7 +133,7 @@ def test_no_gradient_of_a_revoked_caller_is_stored_for_a_server_that_missed_that
 
     def store_for(caller: str) -> Store:
         serial = alliance.authorities.issued(caller)[0].serial.to_bytes(20)
-        return Store(Blob.gradient(StepId("hospital-0", 1, 0), bytes(16)), serial)
+        return Store(Blob.gradient(StepId("hospital-0", 1, 0), bytes(16)), (bytes(20), serial))
 
     async def play() -> None:
         async with alliance.running("trunk-0"):

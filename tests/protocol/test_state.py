@@ -138,7 +138,7 @@ def test_a_save_that_was_first_seen_after_its_lease_is_refused(state: State) -> 
 
 def test_a_step_is_unsummed_from_its_save_until_its_round(state: State) -> None:
     land(state, save(step(0)), save(step(1)), prepare(step(2)), close(1, 1))
-    assert set(state.unsummed()) == {prepare(step(1)), prepare(step(2))}
+    assert set(state.unsummed().values()) == {prepare(step(1)), prepare(step(2))}
 
 
 def test_joining_forgets_what_the_old_self_had_prepared(state: State) -> None:

@@ -12,7 +12,7 @@ from collections.abc import Callable, Sequence
 from unittest import mock
 
 from splitledger.config.job import MEMBERS
-from splitledger.protocol.entries import GroupCommit, Seal, decode_entry
+from splitledger.protocol.entries import GroupCommit, SaveGroup, Seal, SealGroup, decode_entry
 from splitledger.protocol.points import Point
 from splitledger.protocol.sightings import Roll
 from splitledger.protocol.steps import Blob, StepId
@@ -92,6 +92,8 @@ class Nemesis:
         self._always = of_hosts if alliance.shape.hosts else []
         if self._members_that_share_a_zone():
             self._always = [*of_hosts, self.lose_two_members_beside_a_laggard]
+        if alliance.shape.has_groups:
+            self._always = [*self._always, self.hold_up_a_group]
         if alliance.shape.mirrors or alliance.shape.job.disks.history_mib:
             self._always += [self.lose_a_hospitals_disk] * 2 + [self.cut_off_a_mirror]
             self.faults += [self.spoil_a_mirror] * 4
@@ -103,6 +105,8 @@ class Nemesis:
         kinds = chance.sample(self.faults, chance.choice([2, 4, 8, len(self.faults)]))
         kinds += self._always * (1 + len(kinds) // 8)
         gap_s = chance.choice([0.1, 0.4, 1.2])
+        for _ in range(2 * self._alliance.shape.has_groups):  # while most steps are still to come
+            self._strike(self.hold_up_a_group, self._alliance.servers[0])
         for _ in range(self._alliance.shape.faults):
             await self._wait_for_a_moment(gap_s)
             machines = self._alliance.in_the_run(self._alliance.servers + self._alliance.hospitals)
@@ -591,6 +595,40 @@ class Nemesis:
             log.delayers.remove(holds_up)
             for proposal in held:
                 log.land(proposal)
+
+        log.delayers.append(holds_up)
+
+    def hold_up_a_group(self, _: Machine) -> None:
+        """One of its entries is late, and may land twice. Meanwhile a party to it is struck."""
+        log, chance, held = self._alliance.log, self._chance, list[bytes]()
+        kind, parties = chance.choice([SaveGroup, SealGroup]), list[str]()
+        lease_s = self._alliance.shape.job.usual_lease_s
+
+        def holds_up(proposal: bytes) -> bool:
+            entry = decode_entry(proposal)
+            if isinstance(entry, SaveGroup):
+                hospitals = [save.step.id.hospital for save in entry.saves]
+                # A group is voided only by a hospital other than its first.
+                others = [name for name in hospitals if name != hospitals[0]]
+                parties[:] = [entry.saves[0].server, hospitals[0], *others * 2] if others else []
+            if isinstance(entry, kind) and parties and not held and not self._operator.is_calm:
+                held.append(proposal)
+                victim, faults = (
+                    chance.choice(parties),
+                    [self.restart] * 3 + [self.power, self.pause],
+                )
+                nodes = self._alliance.in_the_run(self._alliance.hospitals + self._alliance.servers)
+                for node in nodes if chance.random() < 0.8 else ():
+                    if node.name == victim:
+                        self._world.after(0, self._strike, chance.choice(faults), node)
+                self._later(release, chance.choice([0.3, 1, min(4, 1.2 * lease_s)]))
+            return proposal in held
+
+        def release() -> None:
+            log.delayers.remove(holds_up)
+            log.land(held[0])
+            if chance.random() < 0.5:
+                self._later(lambda: log.land(held[0]), chance.uniform(0, 0.5))
 
         log.delayers.append(holds_up)
 

@@ -25,7 +25,9 @@ from splitledger.protocol.entries import (
     Round,
     Save,
     Saved,
+    SaveGroup,
     Seal,
+    SealGroup,
     SettledPart,
     Waive,
     decode_entry,
@@ -89,6 +91,7 @@ class Oracle:
         # Of each step that has stripes, by its process and ticket: how many, and those that left.
         self._stripes: dict[tuple[Process, messages.Ticket], tuple[int, dict[int, bytes]]] = {}
         self._in_time: set[StepId] = set()  # whose Save the ledger took while the lease ran
+        self._groups_in_time: set[int] = set()  # likewise for every step, by position
         self._dismissed: set[str] = set()  # by the operator
         self.has_statistics = False  # the trunk has running statistics
         self.settles = True
@@ -247,12 +250,31 @@ class Oracle:
                 self._check_absence(node, process.name)
 
     def _note_time(self, save: Save) -> None:
-        granter, expires_s = self._grants[save.step.id]
-        self._require(granter.name == save.server, f"leases: {save.step} was granted by another")
-        if granter.time() < expires_s:
+        if self._is_in_time(save):
             self._in_time.add(save.step.id)
         else:
             self._world.seen["Save that landed after its lease"] += 1
+
+    def _is_in_time(self, save: Save) -> bool:
+        granter, expires_s = self._grants[save.step.id]
+        self._require(granter.name == save.server, f"leases: {save.step} was granted by another")
+        return granter.time() < expires_s
+
+    def _check_group(self, group: SaveGroup) -> None:
+        steps = [save.step.id for save in group.saves]
+        for step in steps:
+            earlier = StepId(step.hospital, step.incarnation, step.sequence - 1)
+            self._require(
+                not step.sequence or earlier in steps or not self.replay.is_open(earlier),
+                f"stall: {step} is in a group, which would have to wait for {earlier}",
+            )
+        for save in group.saves:
+            if self.replay.is_open(save.step.id):  # or it is never saved by this group
+                self._check_records(save, group.blob)
+        if all(map(self._is_in_time, group.saves)):
+            self._groups_in_time.add(self.replay.position)
+        else:
+            self._world.seen["SaveGroup that landed after a lease"] += 1
 
     def _check_absence(self, hospital: str, server: str) -> None:
         after_s = self._job.retire_after_s or 0.0
@@ -328,12 +350,19 @@ class Oracle:
                 self._check_handed_over(entry.server)
                 self._check_trimmed_stay(leaving=entry.server)
             case Save() if replay.is_open(entry.step.id) and entry.step.id not in replay.prepared:
-                self._check_records(entry)
+                self._check_records(entry, entry.blob)
                 self._note_time(entry)
             case Seal() if replay.is_next(entry.step) and entry.lease_left_ms > 0:
                 self._require(
                     entry.step in self._in_time,
                     f"leases: {entry.step} is saved, but was not committed within its lease",
+                )
+            case SaveGroup() if replay.is_next(entry.first):
+                self._check_group(entry)
+            case SealGroup() if replay.group_for(entry) and entry.lease_left_ms > 0:
+                self._require(
+                    entry.prepared_at in self._groups_in_time,
+                    f"leases: the group of {entry.first} was not committed within every lease",
                 )
             case Round() if entry.version == len(replay.versions):
                 for blob in filter(None, [entry.sum_blob, entry.state_blob]):
@@ -416,7 +445,7 @@ class Oracle:
             f"durable: of the servers that stay, only {holders} have trimmed entry {last[1]}",
         )
 
-    def _check_records(self, save: Save) -> None:
+    def _check_records(self, save: Save, blob: Blob) -> None:
         step = save.step.id
         own, _ = self.replay.gradients(save)
         self._require(
@@ -425,7 +454,7 @@ class Oracle:
             f"durable: {step} is saved, but its hospital has not recorded it",
         )
         if self.were_zones_first or not self.replay.is_in_one_zone(save):  # or it is never saved
-            self._check_replicas(save.blob)
+            self._check_replicas(blob)
         self._world.seen["saved on two replicas"] += len(save.shard) == 2 < self._enough(3)
 
     def _check_replicas(self, blob: Blob) -> None:

@@ -178,7 +178,8 @@ class Operator:
             return []
         said = " ".join(each.says() for each in alliance.servers if each.process)
         gone = sorted(name for name in active - living if name not in self._retiring)
-        return gone if "half of the hospitals to connect" in said else []
+        is_asked = "half of the hospitals to connect" in said or "no other hospital has" in said
+        return gone if is_asked else []
 
     def _is_adding(self) -> bool:
         stages, servers = self._replay.stages, self._alliance.in_the_run(self._alliance.servers)

@@ -36,8 +36,10 @@ from splitledger.protocol.entries import (
     Round,
     Save,
     Saved,
+    SaveGroup,
     Score,
     Seal,
+    SealGroup,
     SettledPart,
     Stop,
     Waive,
@@ -107,6 +109,7 @@ class Replay:
         self.prunings_by_hand = 0
         self.outcomes: dict[StepId, Outcome] = {}
         self.prepared: dict[StepId, Save] = {}
+        self._groups: dict[StepId, tuple[SaveGroup, int]] = {}  # with where each was prepared
         self.steps: list[Saved] = []
         self.trunk = TrunkHashes(Overflows())
         self.versions = [
@@ -120,7 +123,9 @@ class Replay:
         self._epochs_marked = self._spared = 0
         self._last_steps: dict[tuple[str, int], tuple[int, int]] = {}
         self._world, self._require = world, world.require
-        self._gradients: list[bytes] = []
+        # What a round adds for each group, by the index of its first step.
+        self._terms: dict[int, tuple[Blob, bytes]] = {}
+        self._voided: set[StepId] = set()
         self._has_begun = False
 
     def read(self, entry: Entry | None) -> None:
@@ -132,6 +137,13 @@ class Replay:
                 self.prepared.setdefault(entry.step.id, entry)
             case Seal() if self.is_next(entry.step) and entry.step in self.prepared:
                 self._seal(self.prepared[entry.step], entry)
+            case SaveGroup() if self.is_next(entry.first):
+                if self._groups.get(entry.first, (None,))[0] != entry:
+                    self._groups[entry.first] = entry, self.position
+            case SealGroup() if group := self.group_for(entry):
+                self._seal_group(group, entry)
+            case SaveGroup() | SealGroup():
+                self._world.seen[f"{type(entry).__name__} that came late"] += 1
             case Refuse() if self.is_next(entry.step.id):
                 self._world.seen[f"refused: {entry.reason}"] += 1
                 self._decide(entry.step, "refused")
@@ -453,9 +465,54 @@ class Replay:
             self._note_need(save.step.id.hospital, self.pruned)
             self._decide(save.step, "refused")
         else:
-            self._save(save)
+            self._save_together([save], save.blob)
 
-    def _save(self, save: Save) -> None:
+    def group_for(self, seal: SealGroup) -> SaveGroup | None:
+        group, position = self._groups.get(seal.first, (None, 0))
+        return group if self.is_next(seal.first) and position == seal.prepared_at else None
+
+    def _seal_group(self, group: SaveGroup, seal: SealGroup) -> None:
+        del self._groups[seal.first]
+        saves, weights = group.saves, self._weights(group.saves)
+        voiding = {
+            "a step is over": not all(self.is_open(save.step.id) for save in saves),
+            "a lease has ended": seal.lease_left_ms <= 0,
+            "unlike weights": min(weights) < 0.75 * max(weights),
+            "its server is retired": saves[0].server in self.retired,
+            "one zone": self.is_in_one_zone(saves[0]),
+            "pruned": any(save.version < self.pruned for save in saves),
+        }
+        for why in filter(voiding.get, voiding):
+            self._world.seen[f"void group: {why}"] += 1
+            self._voided.update(save.step.id for save in saves)
+        if not any(voiding.values()):
+            hospitals = {save.step.id.hospital for save in saves}
+            self._world.seen["group saved"] += 1
+            self._world.seen["group of several hospitals saved"] += len(hospitals) > 1
+            self._world.seen["late group weighed less"] += min(weights) < max(weights)
+            self._world.seen["void group added up again"] += any(
+                save.step.id in self._voided for save in saves
+            )
+            self._save_together(list(saves), group.blob)
+
+    def _weights(self, saves: Iterable[Save]) -> list[float]:
+        bound, places = self.job.staleness_steps, enumerate(saves, start=len(self.steps))
+        return [step_weight(index - save.version_steps, bound) for index, save in places]
+
+    def _save_together(self, saves: list[Save], blob: Blob) -> None:
+        first, weight = len(self.steps), min(self._weights(saves))
+        gradients = [self._save(save, weight) for save in saves]
+        total = self.trunk.add(None, [(1.0, each) for each in gradients])
+        self._terms[first] = blob, total if len(saves) > 1 else gradients[0]
+        self._require(
+            blob.digest == digest(self._terms[first][1]),
+            f"replay: the group of {saves[0].step} has another sum than its steps give",
+        )
+        self.needed.add(blob)
+
+    def _save(self, save: Save, weight: float) -> bytes:
+        """Returns the trunk's gradient."""
+        self._require(self.is_next(save.step.id), f"order: {save.step} is saved out of turn")
         name, index = save.step.id.hospital, len(self.steps)
         site, (own, trunk_gradient) = self.sites[name], self.gradients(save)
         self._require(save.step.batch in site.untrained, f"once only: {save.step} is saved again")
@@ -472,18 +529,16 @@ class Replay:
                 f"pausing: {name} has submitted {save.step} although it knew of the pause",
             )
         progress = index / (index + self._steps_left())
-        weight = step_weight(index - save.version_steps, self.job.staleness_steps)
         self._world.seen["late step weighed less"] += weight < 1
         sites = [of for each, of in self.sites.items() if each not in self.retired]
         totals = [(len(of.states) - 1 + len(of.untrained), of.untrained) for of in sites]
         unfinished = sum(steps for steps, left in totals if left) / sum(n for n, _ in totals)
         self.steps.append(Saved(save, index, weight, progress, unfinished))
-        self._gradients.append(trunk_gradient)
-        self.needed.add(save.blob)
         site.states.append(site.model.apply(site.states[-1], own, progress))
         site.untrained.discard(save.step.batch)
         self._note_need(name, save.version)
         self._decide(save.step, "saved")
+        return trunk_gradient
 
     def _join(self, join: Join) -> None:
         site = self.sites[join.hospital]
@@ -506,13 +561,15 @@ class Replay:
         if not start < closing.steps <= len(self.steps):
             self._require(False, f"replay: round {closing.version} has no saved steps")
             return
+        self._require(
+            closing.steps in self._terms or closing.steps == len(self.steps),
+            f"replay: round {closing.version} takes a part of a group",
+        )
         steps = self.steps[start : closing.steps]
+        leading = [step for step in steps if step.index in self._terms]
         subtotals: dict[str, bytes] = {}
-        for step in steps:
-            first, term = (
-                step.save.shard[0],
-                (step.weight, self._gradients[step.index]),
-            )
+        for step in leading:
+            first, term = step.save.shard[0], (step.weight, self._terms[step.index][1])
             subtotals[first] = self.trunk.add(subtotals.get(first), [term])
         self._world.seen["round of several subtotals"] += len(subtotals) > 1
         total = self.trunk.add(None, [(1.0, subtotal) for subtotal in subtotals.values()])
@@ -529,7 +586,7 @@ class Replay:
             f"replay: round {closing.version} has other weights than its steps give",
         )
         self.versions.append((closing.steps, state))
-        self.needed -= {step.save.blob for step in steps}
+        self.needed -= {self._terms[step.index][0] for step in leading}
         self.needed |= set(filter(None, [closing.sum_blob, closing.state_blob]))
 
     def _mark(self, epochs: int = 0) -> None:

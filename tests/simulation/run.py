@@ -39,6 +39,7 @@ CLOSED_SEEDS = range(140_000_000, 150_000_000)  # whose faults go on after the j
 STANDBY_SEEDS = range(190_000_000, 200_000_000)  # whose standby applies every round. Half prune.
 FAILED_SEEDS = CLOSED_SEEDS[3::4]  # before it has finished
 ZONED = 1_000_000_000  # a seed that is this much higher is of the same kind, and has zones
+GROUPED = 2 * ZONED  # likewise, with or without zones, and its steps share sums
 STRIPED_SEEDS = range(450_000_000, 460_000_000)  # whose payloads travel in stripes
 STRAGGLER_SEEDS = range(480_000_000, 490_000_000)  # with slow nodes, and servers in two groups
 QUEUE_SEEDS = range(500_000_000, 510_000_000)  # which have several jobs: see `queues/`
@@ -79,7 +80,7 @@ def simulate(whole_seed: int, tracing: bool = False) -> Result:
         shape = shape.crowded(world.chance)
     if seed in STRAGGLER_SEEDS:
         shape = shape.outlasting_stragglers()
-    if whole_seed in STAND_IN_SEEDS or whole_seed in OPEN_STEP_SEEDS:
+    if whole_seed % GROUPED in STAND_IN_SEEDS or whole_seed % GROUPED in OPEN_STEP_SEEDS:
         shape = shape.on_two_pairs()
     shape = dataclasses.replace(shape, settles=seed % 7 != 0)
     if seed in STATISTICS_SEEDS:
@@ -96,7 +97,7 @@ def simulate(whole_seed: int, tracing: bool = False) -> Result:
         shape = shape.trimming_closely(world.chance)
     if seed in BOUNDED_SEEDS:
         shape = shape.bounding_the_ledger(world.chance)
-    if whole_seed >= ZONED:
+    if whole_seed % GROUPED >= ZONED:
         shape = shape.in_zones(world.chance, may_be_late=seed not in REPAIR_SEEDS)
     if seed in STANDBY_SEEDS:
         shape = shape.mirrored(world.chance) if seed % 2 else shape
@@ -108,6 +109,8 @@ def simulate(whole_seed: int, tracing: bool = False) -> Result:
         shape = dataclasses.replace(shape, constants={**shape.constants, **always})
     if seed in STRIPED_SEEDS:
         shape = shape.striped(world.chance)
+    if whole_seed >= GROUPED:
+        shape = shape.grouped(world.chance)
     world.note("shape", shape)
     alliance = Alliance(world, shape, has_its_ledger=seed % 30 != AGAINST_THE_LEDGER)
     Watchdog(alliance)

@@ -62,6 +62,7 @@ class Shape:
     mirrors: tuple[str, ...] = ()  # the hospitals that have one
     has_statistics: bool = False  # the trunk has running statistics
     settles: bool = True  # as the hospitals of a run with the first arithmetic do not
+    has_groups: bool = False  # as if its gradients were large
     history_rounds: int = 0  # that fit the job's `history_mib`, since a trunk here is a few bytes
 
     @classmethod
@@ -239,6 +240,28 @@ class Shape:
         }
         job = msgspec.structs.replace(self.job, trunk_memory_mib=chance.choice([3, 4, 64]))
         return dataclasses.replace(self, job=job, constants=self.constants | stripes)
+
+    def grouped(self, chance: random.Random) -> "Shape":
+        """With room for groups, which grow for 20 to 300 ms, and whose weights may well differ."""
+        job, choice, replace = self.job, chance.choice, msgspec.structs.replace
+        round_steps = max(job.round_steps, choice([2, 3, 6]))
+        staleness_steps = round_steps - 1 + choice([0, 4, 16, 40])
+        training = replace(job.training, round_steps=round_steps, staleness_steps=staleness_steps)
+        # Steps that take turns between servers go alone, so groups need several hospitals.
+        more = [max(job.studies)] * choice([0, 2, 4]) * (len(job.studies) < 5)
+        constants = {
+            "protocol.groups.SMALL_BYTES": 0,
+            "protocol.groups._STALENESS_SHARE": 100,
+            "trunk.passes.groups.GROWING_BYTES_S": choice([40, 120, 600]),
+            "trunk.passes.groups.SHUNNED_S": choice([0.1, 1.0, 30.0]),
+        }
+        return dataclasses.replace(
+            self,
+            job=replace(job, studies=(*job.studies, *more), training=training, trunk_memory_mib=64),
+            credits=choice([1, 2, self.credits]),
+            has_groups=True,
+            constants=self.constants | constants,
+        )
 
     def host_of(self, server: str) -> str:
         number = int(server.partition("-")[2])

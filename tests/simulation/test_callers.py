@@ -128,7 +128,7 @@ def test_a_new_gradient_names_the_certificate_of_its_hospital(monkeypatch) -> No
 
     def noting(self, channel, message):
         if isinstance(message, Store) and message.blob.kind == "gradient":
-            serials.add(message.serial)
+            serials.update(message.serials)
         return answer(self, channel, message)
 
     monkeypatch.setattr(Replicas, "answer", noting)

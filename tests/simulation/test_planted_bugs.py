@@ -31,7 +31,7 @@ from splitledger.ledger.gateway import Gateway
 from splitledger.ledger.member import member_ids, rules
 from splitledger.ledger.member.disk import Disk
 from splitledger.protocol import job_life
-from splitledger.protocol.accounts import Account
+from splitledger.protocol.accounts import Account, PreparedGroup
 from splitledger.protocol.alliance import Alliance
 from splitledger.protocol.budget import Budget, Claim
 from splitledger.protocol.entries import Join, Refuse, Refused, Saved, Waive
@@ -48,6 +48,8 @@ from splitledger.trunk.log.feeds import Feeds
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.log.window import Window
 from splitledger.trunk.membership.peers import Peers
+from splitledger.trunk.passes import proposals
+from splitledger.trunk.passes.groups import Groups
 from splitledger.trunk.replicas import placement
 from splitledger.trunk.replicas.census import Census
 from splitledger.trunk.replicas.placement import Replicas
@@ -60,6 +62,7 @@ from tests.simulation.run import (
     DAMAGED_PART_SEEDS,
     DRAINING_SEEDS,
     FAILED_SEEDS,
+    GROUPED,
     LATE_TRIM_SEEDS,
     LIFE_SEEDS,
     MIRRORED_SEEDS,
@@ -76,6 +79,7 @@ SEEDS = range(1000)
 STALL_SEEDS = range(9, 2000, 10)
 LEDGER_SEEDS = SEEDS[AGAINST_THE_LEDGER::10]
 HOST_SEEDS = range(ON_SHARED_HOSTS, 5000, 10)
+GROUP_SEEDS = range(GROUPED, GROUPED + 1000)
 ZONE_SEEDS = range(ZONED, ZONED + 1000)
 
 Patch = pytest.MonkeyPatch
@@ -458,6 +462,70 @@ def fenced_steps_reported_only_if_the_log_names_them(patch: Patch) -> None:
     def _(true, self, fact, *more):
         if isinstance(fact, Saved | Refused):
             true(fact, *more)
+
+
+# Groups.
+
+
+@breaks("durable", seeds=GROUP_SEEDS)
+def group_proposed_before_its_sum_is_stored(patch: Patch) -> None:
+    @around(patch, Groups, "_store")
+    async def _(true, self, blob, data, members):
+        if len(members) == 1:
+            return await true(blob, data, members)
+        self.unawaited = asyncio.create_task(true(blob, data, members))
+        return tuple(self._state.roster.places)
+
+
+@breaks("durable", seeds=GROUP_SEEDS)
+def sum_of_a_saved_group_taken_for_garbage(patch: Patch) -> None:
+    @around(patch, Repair, "_collect_garbage")
+    async def _(true, self):
+        while True:
+            await asyncio.sleep(0.1)
+            kept = {saved.save.blob for saved in self._state.unapplied}
+            held = (blob for blob in self._blobs.held() if blob.kind == "gradient")
+            await self._blobs.drop([b for b in held if b not in kept and self._is_over(b)])
+
+
+@breaks("leases", seeds=GROUP_SEEDS)
+def group_sealed_by_its_longest_lease(patch: Patch) -> None:
+    @around(patch, proposals.Proposals, "save_group")
+    async def _(true, self, leases, group):
+        last_s = max(lease.expires_s for lease in leases)
+        await true([dataclasses.replace(lease, expires_s=last_s) for lease in leases], group)
+
+
+@breaks("order", "replay", seeds=GROUP_SEEDS)
+def group_saved_in_part(patch: Patch) -> None:
+    @around(patch, State, "_seal_group")
+    def _(true, self, seal):
+        if prepared := self.prepared_group(seal.first):
+            left = tuple(save for save in prepared.entry.saves if self.is_open(save.step.id))
+            entry = msgspec.structs.replace(prepared.entry, saves=left)
+            self.accounts[seal.first.hospital].group = PreparedGroup(entry, prepared.position)
+        return true(seal)
+
+
+@breaks("stall", seeds=GROUP_SEEDS)
+def group_takes_a_step_that_waits_for_another(patch: Patch) -> None:
+    patch.setattr(Groups, "_may_wait", lambda *_: True)
+    patch.setattr(Groups, "_savable_together", lambda self, members: members)
+
+    @around(patch, Groups, "_in_turn")
+    def _(true, self):
+        voted = [each for each in self._waiting if each.save and not each.goes_alone]
+        return (members := true()) and [*members, *(e for e in voted if e not in members)]
+
+
+@breaks("replay", seeds=GROUP_SEEDS)
+def round_takes_a_part_of_a_group(patch: Patch) -> None:
+    patch.setattr("splitledger.protocol.groups.ends_a_group", lambda *_: True)
+
+
+@breaks("order", "replay", seeds=GROUP_SEEDS)
+def one_late_step_weighs_its_whole_group_down(patch: Patch) -> None:
+    patch.setattr("splitledger.protocol.state.are_alike", lambda _: True)
 
 
 # Replay and snapshots.

@@ -15,6 +15,7 @@ from tests.simulation.run import (
     BEST_EPOCH_SEEDS,
     BOUNDED_SEEDS,
     CLOSED_SEEDS,
+    GROUPED,
     LARGE_SEEDS,
     LIFE_SEEDS,
     MIRRORED_SEEDS,
@@ -199,6 +200,22 @@ def test_seeds_that_lose_whole_zones_keep_the_promises(seeds: range, wanted: lis
     results = [simulate(ZONED + seed) for seed in seeds]
     assert {result.seed: result.failure for result in results if result.failure} == {}
     assert [words for words in wanted if not any(words in each.seen for each in results)] == []
+
+
+def test_seeds_whose_steps_share_sums_keep_the_promises() -> None:
+    results = [simulate(GROUPED + seed) for seed in SEEDS[:60]]
+    assert {result.seed: result.failure for result in results if result.failure} == {}
+    wanted = ["void group: a step is over", "void group added up again", "late group weighed less"]
+    assert [words for words in wanted if not any(words in each.seen for each in results)] == []
+
+
+def test_seeds_of_the_other_kinds_keep_the_promises_if_their_steps_share_sums() -> None:
+    seeds = [*range(ZONED, ZONED + 15), *REPAIR_SEEDS[:5], *CLOSED_SEEDS[:5]]
+    seeds += [*MIRRORED_SEEDS[:10], *BEST_EPOCH_SEEDS[:10], *STANDBY_SEEDS[:10]]
+    results = [simulate(GROUPED + seed) for seed in seeds]
+    assert {result.seed: result.failure for result in results if result.failure} == {}
+    grouped = [each.seen for each in results if "group saved" in each.seen]
+    assert len(grouped) >= 10 and any("history pruned by the coordinator" in it for it in grouped)
 
 
 def test_some_seeds_are_as_large_as_the_main_job() -> None:

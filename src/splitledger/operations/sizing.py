@@ -23,6 +23,7 @@ from splitledger.config.chosen import MOST_IN_FLIGHT, Chosen, Machine, left_open
 from splitledger.config.job import USUAL_IN_FLIGHT, USUAL_MEMORY_MIB, Job
 from splitledger.config.network import STAND_IN
 from splitledger.process import NODE_BYTES
+from splitledger.protocol.groups import bytes_for_groups
 from splitledger.protocol.models import TrunkSizes
 from splitledger.protocol.timetable import FEWEST_RUNNING
 from splitledger.trunk.capacity import FEWEST_PASSES, budget_mib_for, passes_within
@@ -98,8 +99,11 @@ class Sizing:
         """Returns the job with its settings. A run that has begun keeps those that decide bits."""
         job = self._with_best_threads() if is_new else self._with(self._job, self._job.chosen)
         useful = 2 * job.numerics.passes_at_once(self._server_cores)
-        passes = max(FEWEST_PASSES, min(useful, self._passes_that_fit(job)))
-        budget_mib = max(USUAL_MEMORY_MIB, budget_mib_for(passes, self._needs.trunk))
+        fitting, sizes = self._passes_that_fit(job), self._needs.trunk
+        passes = max(FEWEST_PASSES, min(useful, fitting))
+        spare_mib = budget_mib_for(max(passes, fitting), sizes) - budget_mib_for(passes, sizes)
+        for_groups = bytes_for_groups(job, sizes.weights_bytes, (spare_mib << 20) // 2)
+        budget_mib = max(USUAL_MEMORY_MIB, budget_mib_for(passes, sizes, for_groups))
         return self._with(job, replace(job.chosen, trunk_memory_mib=budget_mib))
 
     def _with_best_threads(self) -> Job:

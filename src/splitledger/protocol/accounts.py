@@ -5,7 +5,7 @@ Only the rules in `state.py` change an account.
 
 import msgspec
 
-from splitledger.protocol.entries import Evaluation, Save, Score
+from splitledger.protocol.entries import Evaluation, Save, SaveGroup, Score
 from splitledger.protocol.rounds import checkpoint_of
 
 # A hospital counts its own studies. The job's figure sets the learning rates, and the count sets
@@ -57,6 +57,11 @@ class Batches(msgspec.Struct):
         self.recount(self.total)
 
 
+class PreparedGroup(msgspec.Struct, frozen=True):
+    entry: SaveGroup
+    position: int
+
+
 class Account(msgspec.Struct):
     batches: Batches
     planned: int  # about how many studies it has, as the job or its `Admit` says
@@ -76,6 +81,7 @@ class Account(msgspec.Struct):
     does_without: bool = False
     withdrawn_at: int = 0  # the length of its feed when it last took its waivers back
     attested: int = 0  # the last incarnation that has had an `Attest`
+    group: PreparedGroup | None = None  # that begins with its oldest undecided step
 
     @property
     def studies(self) -> int:
@@ -89,7 +95,7 @@ class Account(msgspec.Struct):
     def move_on(self) -> None:
         """Decides its oldest undecided step: nothing can count for its ID again."""
         self.prepared.pop(self.sequence, None)
-        self.sequence += 1
+        self.sequence, self.group = self.sequence + 1, None
 
     def note_need(self, version: int) -> None:
         """A rebuild would need this version until the step that was last saved is waived.

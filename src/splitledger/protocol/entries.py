@@ -29,6 +29,7 @@ from splitledger.protocol.steps import (
 )
 
 TRUNK = "trunk"  # the trunk's name as a party to a snapshot
+MOST_MEMBERS = 64  # of a group of steps
 MOST_FINDINGS, MOST_KINDS = 100, 3  # in an `Evaluation`, which must fit in a hospital's message
 ROUNDED_TO = 10  # its counts, so that two evaluations a study apart seldom show that study's label
 SCORE_DIGITS = 4  # that are significant. Each further one would tell more of the held-out labels.
@@ -172,6 +173,30 @@ class Seal(Tagged, frozen=True):
 
     step: StepId
     lease_left_ms: int
+
+
+class SaveGroup(Tagged, frozen=True):
+    """As each step's `Save`, but their one shard holds only their sum: see `groups.py`."""
+
+    saves: Annotated[tuple[Save, ...], msgspec.Meta(min_length=2, max_length=MOST_MEMBERS)]
+    sum_digest: Digest  # of their gradients, added in this order and without weights
+
+    @property
+    def first(self) -> StepId:
+        return self.saves[0].step.id
+
+    @property
+    def blob(self) -> Blob:
+        """It is named after the first step, as the group can be saved only until that is over."""
+        return Blob.gradient(self.first, self.sum_digest)
+
+
+class SealGroup(Tagged, frozen=True):
+    """As a `Seal`, for all steps of the group that the server has read at that position."""
+
+    first: StepId
+    prepared_at: int
+    lease_left_ms: int  # the least of theirs
 
 
 class GroupCommit(Tagged, frozen=True):
@@ -481,6 +506,8 @@ Entry = (
     | Join
     | Save
     | Seal
+    | SaveGroup
+    | SealGroup
     | GroupCommit
     | Refuse
     | Round
@@ -514,6 +541,31 @@ class Saved(Tagged, frozen=True):
     @property
     def staleness(self) -> int:
         return self.index - self.save.version_steps
+
+    @property
+    def leads(self) -> bool:
+        """It is the first of its group, or has gone alone."""
+        return True
+
+    @property
+    def blob(self) -> Blob:
+        """What a round adds for the group that this step leads."""
+        return self.save.blob
+
+
+class SavedInGroup(Saved, frozen=True):
+    """The steps of a group follow one another. No hospital is told who the others are."""
+
+    sum_digest: bytes | None = None  # in the first
+
+    @property
+    def leads(self) -> bool:
+        return self.sum_digest is not None
+
+    @property
+    def blob(self) -> Blob:
+        assert self.sum_digest is not None
+        return Blob.gradient(self.save.step.id, self.sum_digest)
 
 
 class Refused(Tagged, frozen=True):
@@ -582,6 +634,7 @@ Fact = (
     Begun
     | Joined
     | Saved
+    | SavedInGroup
     | Refused
     | Closed
     | Marked

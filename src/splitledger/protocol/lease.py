@@ -15,7 +15,7 @@ import math
 from dataclasses import dataclass
 
 from splitledger.config.timing import FIRST_LEASE_S, LONGEST_LEASE_S, USUAL_LEASE_S
-from splitledger.protocol.entries import Refuse, Save, Seal
+from splitledger.protocol.entries import Refuse, Save, SaveGroup, Seal, SealGroup
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import Step
 
@@ -78,3 +78,10 @@ class Lease:
         if now_s >= self.expires_s or state.is_over(self.step.id):
             return Refuse(self.step, "lease-expired")
         return None
+
+
+def seal_for(group: SaveGroup, state: State, left_s: float) -> SealGroup | None:
+    """None unless it is prepared. `left_s` is the least of its leases, read after the log."""
+    if (prepared := state.prepared_group(group.first)) and prepared.entry == group:
+        return SealGroup(group.first, prepared.position, math.floor(1000 * left_s))
+    return None

@@ -34,6 +34,7 @@ from splitledger.protocol.entries import (
     Proposal,
     Save,
     Saved,
+    SavedInGroup,
     Seal,
     Tagged,
 )
@@ -410,9 +411,9 @@ class Store(Tagged, frozen=True):
     """+ Asks a server to store a blob. It answers `Done` once the blob is durable."""
 
     blob: Blob
-    # Of a new gradient: the serial number of the hospital's certificate. The sender may have missed
-    # its revocation, but then a server on any other machine has it.
-    serial: bytes = b""
+    # Of a new gradient or a group's sum: the serial numbers of the hospitals' certificates. The
+    # sender may have missed a revocation, but then a server on any other machine has it.
+    serials: tuple[bytes, ...] = ()
     more_bytes: _MoreBytes = 0
     is_read_soon: bool = False  # as this server is to add the gradient up
 
@@ -441,7 +442,7 @@ class Holdings(msgspec.Struct, frozen=True, array_like=True):
 class AddUp(Tagged, frozen=True):
     """Asks for the weighted sum of these steps' gradients. The answer is `Content`."""
 
-    steps: Annotated[list[Saved], msgspec.Meta(min_length=1)]
+    steps: Annotated[list[Saved | SavedInGroup], msgspec.Meta(min_length=1)]
     is_early: bool = False  # the caller will say `Done` when it has memory for the answer
 
 

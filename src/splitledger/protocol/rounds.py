@@ -65,11 +65,12 @@ def by_first_of_shard(steps: list[Saved]) -> list[list[Saved]]:
     """The order of a round's additions, on which the last bits of its sum depend.
 
     Steps whose shards begin with the same server are added in log order. These subtotals are then
-    added in the order of their first steps.
+    added in the order of their first steps. The step that leads a group stands for all of it.
     """
     shares: dict[tuple[str, ...], list[Saved]] = {}
     for step in steps:
-        shares.setdefault(step.save.shard[:1], []).append(step)
+        if step.leads:
+            shares.setdefault(step.save.shard[:1], []).append(step)
     return list(shares.values())
 
 

@@ -16,21 +16,24 @@ A hospital numbers its steps, and the log keeps the ID of its oldest undecided s
 Apart from that, a batch that has been saved cannot be saved again under another ID, and nothing
 counts in a hospital's name unless it has signed it (`signatures.py`).
 
-Those are `_prepare`, `_seal`, `_refuse` and `_join`. The rest of the file treats every other entry
-in the same way: it names what it expects to find, so one that lands twice or late does nothing.
+Those are `_prepare`, `_seal`, `_refuse` and `_join`. `_prepare_group` and `_seal_group` hold steps
+that share a stored sum to the same rules (`groups.py`). The rest of the file treats every other
+entry in the same way: it names what it expects to find, so one that lands twice or late does
+nothing.
 """
 
+import collections
 import functools
 import math
-from collections.abc import Container
+from collections.abc import Container, Sequence
 from typing import NamedTuple, assert_never
 
 import msgspec
 
 from splitledger.config.job import Job
 from splitledger.config.names import is_hospital
-from splitledger.config.versions import FIRST, SECOND
-from splitledger.protocol.accounts import MOST_TIMES_PLANNED, Account, Batches
+from splitledger.config.versions import FIRST, SECOND, THIRD
+from splitledger.protocol.accounts import MOST_TIMES_PLANNED, Account, Batches, PreparedGroup
 from splitledger.protocol.entries import (
     TRUNK,
     Add,
@@ -71,8 +74,11 @@ from splitledger.protocol.entries import (
     Round,
     Save,
     Saved,
+    SavedInGroup,
+    SaveGroup,
     Score,
     Seal,
+    SealGroup,
     SettledPart,
     SpoiltPart,
     Stop,
@@ -84,18 +90,21 @@ from splitledger.protocol.entries import (
     decode_entry,
 )
 from splitledger.protocol.epochs import Absences, all_withhold, judge, to_be_told
+from splitledger.protocol.groups import are_alike, ends_a_group
 from splitledger.protocol.models import RoundFacts
 from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.rounds import (
     KeptHistory,
     checkpoint_of,
+    norm_bound,
+    norm_weight,
     round_facts,
     step_weight,
     weigh_by_norm,
 )
 from splitledger.protocol.signatures import Signed, is_signed_by, vouches_for
 from splitledger.protocol.snapshots import MOST_MARKS, Snapshot
-from splitledger.protocol.steps import Step, StepId, first_chain_hash, next_chain_hash
+from splitledger.protocol.steps import Blob, Step, StepId, first_chain_hash, next_chain_hash
 
 
 class _Tally(NamedTuple):
@@ -123,7 +132,7 @@ class State(msgspec.Struct, dict=True):
     saved: int = 0
     refused: int = 0
     newest: Round | None = None  # the last to close, which made the current version
-    unapplied: list[Saved] = []  # saved steps that are in no round yet
+    unapplied: list[Saved | SavedInGroup] = []  # saved steps that are in no round yet
     usual_norms: list[float] = []  # those of the accounts, in order, so that a step sorts nothing
     snapshots: list[Snapshot] = []
     retired: list[str] = []  # hospitals and servers, the drained among them
@@ -155,7 +164,7 @@ class State(msgspec.Struct, dict=True):
         if entry is None:
             return []
         facts = self._decide(entry)
-        if not isinstance(entry, GroupCommit | Round):
+        if not isinstance(entry, GroupCommit | SaveGroup | SealGroup | Round):
             self._forget_the_tally()
         if facts and not self.steps_left and not self.is_trained:
             facts += self._mark(final=True, epochs=self._last_epoch() if self.keeps_best else 0)
@@ -171,6 +180,10 @@ class State(msgspec.Struct, dict=True):
                 return self._prepare(entry)
             case Seal():
                 return self._seal(entry)
+            case SaveGroup():
+                return self._prepare_group(entry)
+            case SealGroup():
+                return self._seal_group(entry)
             case GroupCommit():
                 return [fact for each in entry.entries for fact in self._decide(each)]
             case Refuse():
@@ -243,22 +256,75 @@ class State(msgspec.Struct, dict=True):
         if save.version < self.pruned:
             account.note_need(self.pruned)  # so that its next try is not overtaken as well
             return self._refuse(Refuse(save.step, "pruned"))
-        unfinished = self._tally.unfinished
+        self.unapplied.append(saved := self._save(save))
+        return [saved]
+
+    def _prepare_group(self, group: SaveGroup) -> list[Fact]:
+        """It replaces any other that begins with the same step, which may never be sealed."""
+        prepared, saves = self.prepared_group(group.first), group.saves
+        if self.rules <= THIRD.rules or (prepared and prepared.entry == group):
+            return []
+        is_one = len({(save.server, save.shard) for save in saves}) == 1
+        are_signed = (self.is_from(save.step.id.hospital, save) for save in saves)
+        if is_one and self.is_next(group.first) and all(are_signed):
+            self.accounts[group.first.hospital].group = PreparedGroup(group, self.position)
+        return []
+
+    def _seal_group(self, seal: SealGroup) -> list[Fact]:
+        """Saves every step of the group, or else voids the group and decides no step."""
+        prepared = self.prepared_group(seal.first)
+        if not prepared or prepared.position != seal.prepared_at:
+            return []
+        self.accounts[seal.first.hospital].group, saves = None, prepared.entry.saves
+        if seal.lease_left_ms <= 0 or not self.can_save_together(saves):
+            return []
+        if self.roster.is_in_one_zone(saves[0].shard):
+            return []
+        weight, members = min(self._weights_of(saves)), []
+        for place, each in enumerate(map(self._save, saves)):
+            shares = each.progress, each.unfinished
+            sum_digest = None if place else prepared.entry.sum_digest
+            members.append(SavedInGroup(each.save, each.index, weight, *shares, sum_digest))
+        self.unapplied += members
+        return [*members]
+
+    def can_save_together(self, saves: Sequence[Save]) -> bool:
+        """Whether each would be saved if they were sealed now, in turn, and with a like weight."""
+        batches = collections.defaultdict[str, list[int]](list)
+        for save in saves:
+            earlier = batches[save.step.id.hospital]
+            if self.steps_before(save.step.id) != len(earlier) or save.step.batch in earlier:
+                return False
+            if not self._can_apply(save, len(earlier)) or save.version < self.pruned:
+                return False
+            earlier.append(save.step.batch)
+        return are_alike(self._weights_of(saves))
+
+    def _weights_of(self, saves: Sequence[Save]) -> list[float]:
+        bound = norm_bound(self.usual_norms, self._tally.silent)
+        return [
+            step_weight(index - save.version_steps, self.staleness_steps)
+            * norm_weight(save.gradient_norm, bound)
+            for index, save in enumerate(saves, start=self.saved)
+        ]
+
+    def _save(self, save: Save) -> Saved:
+        hospital = save.step.id.hospital
+        account, unfinished = self.accounts[hospital], self._tally.unfinished
         account.move_on()
         account.batches.add(save.step.batch)
         account.note_need(save.version)
         if (read := self.newest_read) is not None:
-            read[seal.step.hospital] = max(read.get(seal.step.hospital, 0), save.version)
+            read[hospital] = max(read.get(hospital, 0), save.version)
         progress = self.saved / (self.saved + self.steps_left)
         saved = Saved(save, self.saved, self._weigh(save, account), progress, unfinished)
         if account.batches.saved == 1 or not account.batches.left:
             self._forget_the_tally()
         self.saved += 1
         self.steps_left -= 1
-        self.unapplied.append(saved)
         for snapshot in self.snapshots:
             snapshot.oldest_read = min(snapshot.oldest_read, save.version)
-        return [saved]
+        return saved
 
     def _refuse(self, refuse: Refuse) -> list[Fact]:
         if not self.is_next(refuse.step.id):
@@ -281,7 +347,8 @@ class State(msgspec.Struct, dict=True):
         account.note_restart(join.has_mirror)
         own = (step for step in join.left_open if step.id.hospital == join.hospital)
         refused = [fact for step in own for fact in self._refuse(Refuse(step, "fenced"))]
-        account.incarnation, account.sequence, account.prepared = join.incarnation, 0, {}
+        account.incarnation, account.sequence = join.incarnation, 0
+        account.prepared, account.group = {}, None
         return [*refused, Joined(join.hospital, join.incarnation, join.nonce, key, account.studies)]
 
     def _count(self, account: Account, studies: int) -> bool:
@@ -308,12 +375,15 @@ class State(msgspec.Struct, dict=True):
         """It bears that hospital's signature."""
         return hospital in self.accounts and is_signed_by(self.accounts[hospital].key, signed)
 
-    def _can_apply(self, save: Save) -> bool:
-        """The batch is still to be trained, and the step read weights that replay can name."""
+    def _can_apply(self, save: Save, saved_first: int = 0) -> bool:
+        """The batch is still to be trained, and the step read weights that replay can name.
+
+        `saved_first` is how many steps of its hospital come before it in its group.
+        """
         batches = self.accounts[save.step.id.hospital].batches
         return (
             batches.needs(save.step.batch)
-            and 0 <= batches.saved - save.private_version < self.in_flight
+            and 0 <= batches.saved + saved_first - save.private_version < self.in_flight
             and save.version <= self.version
             and save.server not in self.retired
         )
@@ -371,12 +441,23 @@ class State(msgspec.Struct, dict=True):
         is_open = self.is_open(step)
         return self.accounts[step.hospital].prepared.get(step.sequence) if is_open else None
 
+    def prepared_group(self, first: StepId) -> PreparedGroup | None:
+        """The group that begins with this step, and that a `SealGroup` would decide on."""
+        return self.accounts[first.hospital].group if self.is_next(first) else None
+
     # Rounds.
 
-    def unsummed(self) -> dict[Save, None]:
-        """The steps that are in no round yet. One that is prepared may be sealed at any time."""
-        prepared = (save for of in self.accounts.values() for save in of.prepared.values())
-        return dict.fromkeys([*prepared, *(saved.save for saved in self.unapplied)])
+    def unsummed(self) -> dict[Blob, Save]:
+        """The gradients and groups' sums that are in no round yet, each with its first step.
+
+        What is prepared may be sealed at any time.
+        """
+        accounts = self.accounts.values()
+        return (
+            {save.blob: save for of in accounts for save in of.prepared.values()}
+            | {of.group.entry.blob: of.group.entry.saves[0] for of in accounts if of.group}
+            | {saved.blob: saved.save for saved in self.unapplied if saved.leads}
+        )
 
     def _close_round(self, entry: Round) -> list[Fact]:
         """A retired server's disk counts as lost, and its sum may be on just one other."""
@@ -384,7 +465,8 @@ class State(msgspec.Struct, dict=True):
             return []
         if not self.applied < entry.steps <= min(self.saved, self.snapshot_after(self.applied)):
             return []
-        count = entry.steps - self.applied
+        if not ends_a_group(self.unapplied, count := entry.steps - self.applied):
+            return []
         steps, self.unapplied = self.unapplied[:count], self.unapplied[count:]
         self.newest = entry
         for snapshot in self.snapshots:
@@ -702,7 +784,7 @@ class State(msgspec.Struct, dict=True):
             return []
         if account := self.accounts.get(node):
             self.steps_left -= account.batches.left
-            account.prepared = {}
+            account.prepared, account.group = {}, None
             for snapshot in self.snapshots:
                 snapshot.awaited = [party for party in snapshot.awaited if party != node]
         elif node in self.roster.places and self.roster.may_retire(node):

@@ -397,7 +397,8 @@ class TlsNetwork:
                         return
                     if self._takes_orders and _is_order(channel.peer, opening):
                         await self._require_unrevoked(channel, opening)
-                    if isinstance(opening, Store) and self.trust.revocations.has(opening.serial):
+                    serials = opening.serials if isinstance(opening, Store) else ()
+                    if any(map(self.trust.revocations.has, serials)):
                         raise DeclinedError("forbidden")
                     await handler(channel, opening)
                 except DeclinedError as declined:

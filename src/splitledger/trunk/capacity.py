@@ -17,10 +17,10 @@ log = logging.getLogger(__name__)
 FEWEST_PASSES = 2  # with one, hospitals wait for each other: see `check_budget`
 
 
-def budget_mib_for(passes: int, sizes: TrunkSizes) -> int:
+def budget_mib_for(passes: int, sizes: TrunkSizes, groups_bytes: int = 0) -> int:
     """Returns the least `trunk_memory_mib` with which a server holds so many passes."""
     rounds = sizes.weights_bytes, beside_the_rounds(sizes)
-    return math.ceil(budget_for(passes * _whole_bytes(sizes), *rounds) / 2**20)
+    return math.ceil(budget_for(passes * _whole_bytes(sizes) + groups_bytes, *rounds) / 2**20)
 
 
 def passes_within(memory_bytes: float, sizes: TrunkSizes) -> int:

@@ -34,6 +34,7 @@ from splitledger.protocol.entries import (
     Waive,
     encode,
 )
+from splitledger.protocol.groups import bytes_for_groups, usual_members
 from splitledger.protocol.messages import Done, Message, Propose
 from splitledger.protocol.models import Buffer, TrunkModel
 from splitledger.protocol.ports import (
@@ -62,6 +63,7 @@ from splitledger.trunk.membership.room import Room
 from splitledger.trunk.membership.stranding import Stranding
 from splitledger.trunk.passes.admission import Admission
 from splitledger.trunk.passes.computing import Computing
+from splitledger.trunk.passes.groups import Groups
 from splitledger.trunk.passes.proposals import Proposals
 from splitledger.trunk.passes.saving import Saving
 from splitledger.trunk.passes.serving import Passes
@@ -139,20 +141,31 @@ class TrunkServer(Keeper):
         self._budget = Budget(0, pass_bytes, room_bytes(model, job.batch_size))
         self._budget.most_shares = most_shares(job.trunk_memory_mib << 20, *needs)
         self._all_credits = credits
+        self._proposals = proposals = Proposals(archive, reader, attachment.hand_in, self._tasks)
+        self._watch = Watch(archive)
+        self._groups = Groups(
+            *(model, weights_bytes, usual_members(job, weights_bytes), job.round_steps),
+            archive,
+            proposals,
+            replicas,
+            self._watch,
+            workers,
+            lambda: attachment.is_in_touch,
+            lambda: self._load() >= 0.5,  # as it has credits for twice the passes that it computes
+            self._tasks,
+        )
         self.share_with(open_jobs=1)
         limit_bytes = self._budget.limit_bytes
         self._admission = admission = Admission(
             self._budget, job.in_flight, job.usual_lease_s, self._situation, self._is_misplaced
         )
         self._shares = shares = Shares(job.in_flight)
-        self._proposals = proposals = Proposals(archive, reader, attachment.hand_in, self._tasks)
         self._statistics = Statistics(state, replicas)
         # Stripes never take the room that a budget has for its first two passes.
         striped_bytes = pass_bytes + messages.MOST_STRIPES * ports.stripe_bytes
         has_room = limit_bytes // striped_bytes >= min(2, self._most_passes)
         self._stripes = Stripes(messages.MOST_STRIPES if has_room else 0, ports.stripe_bytes)
-        self._watch = Watch(archive)
-        saving = Saving(name, attachment, replicas, self._watch)
+        saving = Saving(name, self._groups)
         self._computing = Computing(
             model, admission, versions, saving, self._statistics, ports.passes, job.lease_s
         )
@@ -192,8 +205,12 @@ class TrunkServer(Keeper):
         Passes that it holds beyond a smaller share run to their end.
         """
         budget, share_bytes = self._budget, (self._job.trunk_memory_mib << 20) // open_jobs
-        budget.limit_bytes = bytes_for_passes(share_bytes, *self._needs)
+        for_passes = bytes_for_passes(share_bytes, *self._needs)
         self._credits = math.ceil(self._all_credits / open_jobs)
+        spare_bytes = for_passes - max(2, self._credits) * budget.pass_bytes
+        for_groups = bytes_for_groups(self._job, self._versions.weights_bytes, spare_bytes)
+        self._groups.limit_to(for_groups)
+        budget.limit_bytes = for_passes - for_groups
         self._most_passes = budget.limit_bytes // budget.pass_bytes
 
     @property
@@ -212,6 +229,7 @@ class TrunkServer(Keeper):
                 self._versions.run(renewed=self._admission.look),
                 self._admission.run(),
                 self._watch.run(),
+                self._groups.run(),
                 self._rounds.watch(),
                 self._sums.keep_adding(),
                 self._states.stand_by(self._election.is_next, self._versions.weights_bytes),
@@ -436,7 +454,8 @@ class TrunkServer(Keeper):
         is_held = max(unlogged_s, default=0) > longest_s or self._peers.is_slow(name)
         share = plan.shares.get(name, 1 / max(1, len(self._peers.ready)))
         credits = 0 if is_held else self._credits_to_offer()
-        return Situation(self._state, plan, credits, share, len(unlogged_s), self._upload_s())
+        unlogged = len(unlogged_s) + self._groups.voted
+        return Situation(self._state, plan, credits, share, unlogged, self._upload_s())
 
     def _upload_s(self) -> float:
         """Returns for how long one step's activations fill this server's inbound link.

@@ -16,6 +16,7 @@ from splitledger.audit.disks import HospitalDisk
 from splitledger.audit.log import Log
 from splitledger.audit.replay.tasks import (
     gradients_of,
+    group_from,
     served_at,
     settlement_in,
     state_of,
@@ -26,7 +27,15 @@ from splitledger.audit.replay.tasks import (
 from splitledger.audit.sources.source import Source
 from splitledger.config.folder import RunFolder
 from splitledger.hospital.state import HospitalState
-from splitledger.protocol.entries import TRUNK, Closed, Filed, Saved, SettledPart, encode
+from splitledger.protocol.entries import (
+    TRUNK,
+    Closed,
+    Filed,
+    Saved,
+    SavedInGroup,
+    SettledPart,
+    encode,
+)
 from splitledger.protocol.steps import digest, private_digest
 from splitledger.storage.blobs import blob_path
 from splitledger.storage.files import part_path, settlement_path
@@ -52,6 +61,8 @@ def in_log(log: Log) -> Iterator[Claim]:
                 yield Claim(norm, logged, f"{step}: its gradient norm")
                 steps, what = digest(encode(save.version_steps)), f"{step}: its staleness"
                 yield Claim(_steps_in(save.version), steps, what)
+                if isinstance(item.fact, SavedInGroup) and (total := item.fact.sum_digest):
+                    yield Claim(group_from(index), total, f"{step}: the sum of its group")
             case Closed(round=closing):
                 version = closing.version
                 name = f"round {version} (made by {closing.server}, {at})"

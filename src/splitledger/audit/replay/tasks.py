@@ -29,10 +29,12 @@ from splitledger.protocol.entries import (
     Filed,
     Save,
     Saved,
+    SavedInGroup,
     SettledPart,
     Tagged,
     encode,
 )
+from splitledger.protocol.groups import groups_in
 from splitledger.protocol.models import (
     Buffer,
     HospitalModel,
@@ -64,6 +66,11 @@ def trunk_part_at(version: int) -> str:
 def sum_through(index: int) -> str:
     """Names the sum of the round that ends with this saved step."""
     return f"sum/{index}"
+
+
+def group_from(index: int) -> str:
+    """Names the sum of the group that begins with this saved step."""
+    return f"group/{index}"
 
 
 def gradients_of(index: int) -> tuple[str, str, str]:
@@ -229,6 +236,8 @@ def _training(log: Log, gone: set[str], first: int) -> Iterator[Task]:
             if hospital not in gone and applied[hospital] >= first:
                 yield from _step(saved, applied[hospital], is_remote=TRUNK in gone)
             applied[hospital] += 1
+        if TRUNK not in gone:
+            yield from _group_sums(steps, gone)
         if closed and closed.round.version > first:
             version, total = closed.round.version, sum_through(steps[-1].index)
             if any(saved.save.step.id.hospital in gone for saved in steps):
@@ -261,12 +270,24 @@ def _step(saved: Saved, applied: int, is_remote: bool) -> Iterator[Task]:
     yield Update(name, (before, gradients[0]), (after,), saved.progress)
 
 
+def _group_sums(steps: list[Saved], gone: set[str]) -> Iterator[Add]:
+    for group in groups_in(steps):
+        if len(group) > 1 and gone.isdisjoint(saved.save.step.id.hospital for saved in group):
+            gradients = (gradients_of(saved.index)[1] for saved in group)
+            yield from _additions(dict.fromkeys(gradients, 1.0), group_from(group[0].index))
+
+
 def _round_sum(steps: list[Saved], total: str) -> Iterator[Add]:
     """In the order in which the servers added, as the last bits depend on it."""
     subtotals = {f"subtotal/{share[0].index}": share for share in by_first_of_shard(steps)}
     for name, share in subtotals.items():
-        yield from _additions({gradients_of(each.index)[1]: each.weight for each in share}, name)
+        yield from _additions({_term_of(each): each.weight for each in share}, name)
     yield from _additions(dict.fromkeys(subtotals, 1.0), total)
+
+
+def _term_of(first: Saved) -> str:
+    is_shared = isinstance(first, SavedInGroup)
+    return group_from(first.index) if is_shared else gradients_of(first.index)[1]
 
 
 def _additions(weights: dict[str, float], result: str) -> Iterator[Add]:

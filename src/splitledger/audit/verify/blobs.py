@@ -52,8 +52,8 @@ def check_gradients(
     findings: Findings,
     is_any_silent: bool = False,
 ) -> None:
-    """Each saved step that is in no round yet must have its gradient on some disk."""
-    unheld = [saved for saved in log.state.unapplied if not holders.get(saved.save.blob)]
+    """Each saved step that is in no round yet must have its gradient or sum on some disk."""
+    unheld = [each for each in log.state.unapplied if each.leads and not holders.get(each.blob)]
     applied = applied_by_now() if unheld else 0  # a live run may have summed them meanwhile
     for saved in (each for each in unheld if each.index >= applied):
         what = f"the trunk gradient of step {saved.save.step.id.text(log.run)}"

@@ -23,7 +23,9 @@ from splitledger.protocol.entries import (
     Retired,
     Save,
     Saved,
+    SaveGroup,
     Seal,
+    SealGroup,
     Stopped,
     decode_entry,
 )
@@ -75,8 +77,14 @@ def _committed_within_the_lease(log: Log) -> Iterator[str]:
     """A `Seal` in the same write as its `Save` would show nothing: nobody had read that yet."""
     prepared_at: dict[StepId, int] = {}
     sealed: set[tuple[StepId, int]] = set()  # in time, and at which position
+    groups: dict[int, SaveGroup] = {}  # by position
     for position, row in enumerate(log.rows, start=1):
         entry = decode_entry(row.entry)
+        if isinstance(entry, SaveGroup):
+            groups[position] = entry
+        elif isinstance(entry, SealGroup) and entry.lease_left_ms > 0:
+            saves = groups[entry.prepared_at].saves if entry.prepared_at in groups else ()
+            sealed |= {(save.step.id, position) for save in saves}
         for each in entry.entries if isinstance(entry, GroupCommit) else [entry]:
             if isinstance(each, Save):
                 prepared_at.setdefault(each.step.id, position)
@@ -123,6 +131,7 @@ def _read_only_what_was_saved(log: Log) -> Iterator[str]:
 
 def _rounds_cover_the_steps(log: Log) -> Iterator[str]:
     saved, ends, snapshots = 0, [0], {}
+    within_groups = {each.index for each in log.facts(Saved) if not each.leads}
     for item in log.items:
         match item.fact:
             case Saved():
@@ -131,6 +140,8 @@ def _rounds_cover_the_steps(log: Log) -> Iterator[str]:
                 follows = (closing.version, closing.steps) == (len(ends), ends[-1] + facts.steps)
                 if not follows or not ends[-1] < closing.steps <= saved:
                     yield f"round {closing.version} does not take the next saved steps"
+                if closing.steps in within_groups:
+                    yield f"round {closing.version} takes a part of a group of steps"
                 ends.append(closing.steps)
             case Marked(snapshot=snapshot, steps=steps):
                 snapshots[snapshot] = saved

@@ -19,6 +19,7 @@ from splitledger.concurrency import Signal, now_s, race, stop
 from splitledger.config.timing import ROUND_S, SLOW_S
 from splitledger.protocol.budget import SMALL_BYTES
 from splitledger.protocol.entries import Round, Saved
+from splitledger.protocol.groups import whole_groups
 from splitledger.protocol.messages import Version
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.points import reach
@@ -133,7 +134,7 @@ class Rounds:
 
         while True:
             await self._moved.until(is_due)
-            steps = state.unapplied[start - state.applied : end_at(most) - state.applied]
+            steps = whole_groups(state.unapplied[start - state.applied :], end_at(most) - start)
             summing.append(_Summing(steps, asyncio.create_task(self._sums.total(steps))))
             self._moved.notify()
             start += len(steps)

@@ -82,4 +82,5 @@ class RunningSubtotal:
         end = min(start + round_span(self._round_steps)[1], state.snapshot_after(start))
         start = max(start, self._steps[-1].index + 1 if self._steps else 0)
         steps = state.unapplied[start - state.applied : end - state.applied]
-        return next((step for step in steps if step.save.shard[:1] == (self._name,)), None)
+        own = (step for step in steps if step.leads and step.save.shard[:1] == (self._name,))
+        return next(own, None)

@@ -151,7 +151,7 @@ class Sums:
         return await self._workers.run(self._model.add, total, terms, self._memory.allocate)
 
     async def _read_if_whole(self, saved: Saved) -> Buffer | None:
-        return await self._blobs.read(saved.save.blob, self._memory.allocate)
+        return await self._blobs.read(saved.blob, self._memory.allocate)
 
     async def _read(self, saved: Saved) -> Buffer:
         if gradient := await self._read_if_whole(saved):
@@ -159,7 +159,7 @@ class Sums:
         raise DeclinedError("not-found")
 
     async def _fetch(self, saved: Saved) -> Buffer:
-        blob, shard = saved.save.blob, saved.save.shard
+        blob, shard = saved.blob, saved.save.shard
         with self._waits.on(f"a server that holds a step's gradient ({', '.join(shard)})"):
             while not (gradient := await self._replicas.fetch(blob, shard[::-1], self._memory)):
                 await asyncio.sleep(RETRY_S)

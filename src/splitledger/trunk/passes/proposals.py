@@ -4,6 +4,8 @@ A step is *open* here from its submission until the log has decided it, which ma
 hospital has hung up. Its `Save` is proposed until `protocol/lease.py` has a verdict. That `Seal` or
 `Refuse` is then proposed until the log shows an outcome. Either counts only for its hospital's
 oldest step. A `Refuse` waits for that here, and a `Seal` at the coordinator.
+
+A group's entries wait for no other step, and are few, so they go straight to the ledger.
 """
 
 import asyncio
@@ -14,8 +16,8 @@ from msgspec.structs import replace
 
 from splitledger.concurrency import day_ahead_s, now_s
 from splitledger.config.timing import PROPOSE_AGAIN_S
-from splitledger.protocol.entries import Refuse, Save, Seal
-from splitledger.protocol.lease import Lease
+from splitledger.protocol.entries import Refuse, Save, SaveGroup, Seal
+from splitledger.protocol.lease import Lease, seal_for
 from splitledger.protocol.messages import Submission
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import DeclinedError
@@ -49,6 +51,9 @@ class Proposals:
             if not (state.is_over(step) or state.prepared(step))
         ]
 
+    def is_open(self, step: StepId) -> bool:
+        return step in self._open
+
     def require_untried(self, step: Step) -> None:
         """An ID is for one attempt."""
         if not self._log.state.may_grant(step) or step.id in self._open:
@@ -69,11 +74,27 @@ class Proposals:
     def refuse(self, step: Step, reason: Reason) -> None:
         self._tasks.create_task(self._decide(step.id, Refuse(step, reason)))
 
+    async def save_group(self, leases: list[Lease], group: SaveGroup) -> None:
+        """Returns once the group is saved, or never can be. Its steps remain open here."""
+        state = self._log.state
+
+        def left_s() -> float:
+            return min(lease.expires_s - self._clock_of(lease.step.id) for lease in leases)
+
+        while not (seal := seal_for(group, state, left_s())):
+            if left_s() <= 0 or any(state.is_over(lease.step.id) for lease in leases):
+                return  # without a seal, it is as good as void wherever it lands
+            await self._reader.propose(group, reached="trunk.proposed")
+        while (now := state.prepared_group(seal.first)) and now.position == seal.prepared_at:
+            await self._reader.propose(seal, reached="trunk.proposed")
+
+    def _clock_of(self, step: StepId) -> float:
+        """A virtual machine that was suspended may know it only by its time of day."""
+        return now_s() + max(0.0, day_ahead_s() - self._day_ahead_s[step])
+
     async def _prepare(self, lease: Lease, save: Save) -> None:
         def judge() -> Seal | Refuse | None:
-            """A virtual machine that was suspended may know it only by its time of day."""
-            slept_s = max(0.0, day_ahead_s() - self._day_ahead_s[save.step.id])
-            return lease.verdict(save, self._log.state, now_s() + slept_s)
+            return lease.verdict(save, self._log.state, self._clock_of(save.step.id))
 
         self._saves_s[save.step.id] = now_s()
         while not (verdict := judge()):

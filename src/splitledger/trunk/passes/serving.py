@@ -151,7 +151,7 @@ class Passes:
             self._shares.entries.spend(hospital)
             self._proposals.refuse(step, reason)
             raise
-        self._proposals.save(lease, save)
+        self._saving.save(kept, save)
         return step
 
     async def _open(

@@ -245,7 +245,7 @@ class Census:
         self._rounds, kept = {at: self._rounds[at] for at in kept_rounds()}, state.kept
         history = (blob for each in self._rounds.values() for blob in kept.blobs_of(each))
         trunks = (blob for snapshot in state.snapshots for blob in snapshot.blobs)
-        needed = dict.fromkeys([*history, *trunks, *(save.blob for save in state.unsummed())])
+        needed = dict.fromkeys([*history, *trunks, *state.unsummed()])
         listed = (blob for each in answers.values() for blob in (*each.blobs, *each.placing))
         others = (blob for blob in listed if blob not in needed and blob.is_well_named)
         return needed | dict.fromkeys(filter(self._may_be_named, others))

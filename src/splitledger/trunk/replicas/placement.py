@@ -62,7 +62,7 @@ class Replicas:
         return self._peers.transfers.timed(server, patience_s(size_bytes) / SLOW_S)
 
     async def keep_gradient(
-        self, blob: Blob, data: Buffer, serial: bytes = b"", turn: int = 0
+        self, blob: Blob, data: Buffer, serials: tuple[bytes, ...] = (), turn: int = 0
     ) -> tuple[str, ...]:
         """Returns its shard: as a rule this server's team, beginning with the summer of `turn`."""
         peers, machines = self._peers, self._peers.machines
@@ -75,7 +75,7 @@ class Replicas:
         self._gradients_kept += 1
         ring = sorted((each for each in keepers if each in team), key=lambda each: each != summer)
         ring += others[start:] + others[:start]
-        return await self._keep(blob, data, ring, serial=serial, is_awaited=True)
+        return await self._keep(blob, data, ring, serials=serials, is_awaited=True)
 
     async def keep_for_good(self, blob: Blob, data: Buffer) -> None:
         """Stores a version's sum or state where `repair.py` will look for it."""
@@ -199,7 +199,7 @@ class Replicas:
         data: Buffer,
         ring: list[str],
         already: Sequence[str] = (),
-        serial: bytes = b"",
+        serials: tuple[bytes, ...] = (),
         is_awaited: bool = False,
     ) -> tuple[str, ...]:
         """Stores on the first servers of `ring` that will have it, and returns their names.
@@ -225,7 +225,7 @@ class Replicas:
                 if server:
                     tried.append(server)
                     is_summer = blob.kind == "gradient" and server == ring[0]
-                    request = Store(blob, serial, more_bytes, is_summer)
+                    request = Store(blob, serials, more_bytes, is_summer)
                     writes[asyncio.create_task(self._store_on(server, request, data))] = server
                     continue
                 is_safe = machines.are_enough(holders, FEWEST_REPLICAS, ring)

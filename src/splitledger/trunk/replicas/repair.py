@@ -86,7 +86,9 @@ class Repair:
             and all(self._logged.issuperset(each.blobs) for each in self._state.snapshots)
             and not self._lacking()
             and all(
-                self._blobs.holds(s.blob) for s in filter(self._is_duty, self._state.unsummed())
+                self._blobs.holds(blob)
+                for blob, save in self._state.unsummed().items()
+                if self._is_duty(save)
             )
         )
 
@@ -192,9 +194,9 @@ class Repair:
         while True:
             earlier = self._state.unsummed()
             await asyncio.sleep(4 * REPAIR_S)
-            for save in [save for save in self._state.unsummed() if save in earlier]:
-                if self._is_duty(save) and save in self._state.unsummed():
-                    await self._refill(save.blob, save.shard)
+            for blob, save in self._state.unsummed().items():
+                if blob in earlier and self._is_duty(save) and blob in self._state.unsummed():
+                    await self._refill(blob, save.shard)
 
     def _is_duty(self, save: Save) -> bool:
         servers = dict.fromkeys([*save.shard, *self._peers.ring(save.step.batch)])
@@ -221,7 +223,7 @@ class Repair:
     async def _collect_garbage(self) -> None:
         while True:
             await asyncio.sleep(REPAIR_S / 2)
-            unapplied = {saved.save.blob for saved in self._state.unapplied}
+            unapplied = {saved.blob for saved in self._state.unapplied if saved.leads}
             held = (blob for blob in self._blobs.held() if blob not in self._logged)
             if garbage := [blob for blob in held if blob not in unapplied and self._is_over(blob)]:
                 await self._archive.until_durable(self._state.position)

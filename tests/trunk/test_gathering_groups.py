@@ -1,0 +1,148 @@
+"""Which of a server's steps share a sum, and which go alone."""
+
+import asyncio
+from unittest import mock
+
+from splitledger.concurrency import now_s
+from splitledger.protocol.entries import GroupCommit, Refuse, SaveGroup, decode_entry
+from splitledger.protocol.lease import Lease
+from splitledger.protocol.messages import Submission
+from splitledger.protocol.ports import DeclinedError
+from splitledger.protocol.steps import Blob, Step, digest
+from splitledger.trunk.passes.groups import GROWING_BYTES_S, Groups, Member
+from splitledger.trunk.passes.proposals import Proposals
+from splitledger.trunk.passes.watch import Watch
+from tests.protocol.scripts import A, B, prepare, step
+from tests.signing import honest, signer_of
+from tests.simulation.model import Overflows, TrunkHashes
+from tests.trunk.lone import T0, T1, Lone, alone, started
+
+LEASE_S = 10
+
+
+class Bench:
+    """A server whose groups grow for a second, and whose replicas take a tenth of one."""
+
+    def __init__(self, server: Lone, buffers: int = 9) -> None:
+        async def run(function, *args):
+            return function(*args)
+
+        def hand_in(entry) -> None:
+            self._tasks.append(asyncio.create_task(server.reader.propose(GroupCommit((entry,)))))
+
+        self.server, self.is_busy, self.revoked, self._tasks = server, True, b"", []
+        self.stored: list[tuple[Blob, tuple[bytes, ...]]] = []
+        self.proposals = Proposals(server.archive, server.reader, hand_in, asyncio)
+        self.groups = Groups(
+            *(TrunkHashes(Overflows()), GROWING_BYTES_S, 4, 8, server.archive, self.proposals),
+            *(self, Watch(server.archive), mock.Mock(run=run)),
+            *(lambda: True, lambda: self.is_busy, asyncio),
+        )
+        self.groups.limit_to(buffers * GROWING_BYTES_S)
+
+    async def begin(self) -> "Bench":
+        """Its first step goes alone, as nothing shows yet that others will follow."""
+        await self.server.follows_the_ledger()
+        await started(self.groups.run())
+        await self.voted(step(0))
+        await asyncio.sleep(0.2)
+        assert self.server.state.saved == len(self.stored) == 1
+        self.stored.clear()
+        return self
+
+    async def keep_gradient(self, blob, data, serials, turn):
+        assert digest(data) == blob.digest
+        await asyncio.sleep(0.1)
+        if self.revoked in serials:
+            raise DeclinedError("not-durable")
+        self.stored.append((blob, serials))
+        return T0, T1
+
+    async def computed(self, of: Step) -> Member:
+        self.proposals.open(signer_of(of.id.hospital).signed(Submission(of, 0)))
+        gradient = of.id.local_text.encode()
+        blob = Blob.gradient(of.id, digest(gradient))
+        member = Member(Lease(of, now_s() + LEASE_S), blob, of.id.hospital.encode())
+        await self.groups.keep(member, gradient)
+        return member
+
+    async def voted(self, *steps: Step) -> None:
+        for each in steps:
+            self.groups.save(await self.computed(each), prepare(each, each.id.sequence // 2))
+
+    @property
+    def proposed(self) -> list[list[Step]]:
+        entries = map(decode_entry, self.server.ledger.entries)
+        groups = (each for each in entries if isinstance(each, SaveGroup))
+        return [[save.step for save in group.saves] for group in groups]
+
+
+@alone
+async def test_a_busy_server_stores_one_sum_for_a_full_group(server: Lone) -> None:
+    bench, steps = await Bench(server).begin(), [step(1), step(0, hospital=B), step(2), step(3)]
+    await bench.voted(*steps)
+    await asyncio.sleep(0.3)
+    assert bench.proposed == [steps] and server.state.saved == 5 and not bench.proposals.has_open
+    assert [serials for _, serials in bench.stored] == [(A.encode(), B.encode())]
+
+
+@alone
+async def test_a_group_grows_only_while_its_server_is_busy(server: Lone) -> None:
+    bench = await Bench(server).begin()
+    await bench.voted(step(1), step(2))
+    await asyncio.sleep(0.5)
+    assert not bench.stored
+    bench.is_busy = False
+    await asyncio.sleep(0.3)
+    assert server.state.saved == 3
+    member = await bench.computed(step(3))
+    assert member.shard, "with nothing to gain, it is stored ahead of its vote"
+
+
+@alone
+async def test_a_stalled_hospital_is_in_no_group_and_holds_nobody_up(server: Lone) -> None:
+    bench = await Bench(server).begin()
+    stalled = await bench.computed(step(0, hospital=B))
+    await bench.voted(step(1, hospital=B), step(1), step(2))
+    await asyncio.sleep(1.3)
+    assert bench.proposed == [[step(1), step(2)]] and server.state.saved == 3
+    await asyncio.sleep(LEASE_S / 2)
+    assert stalled.shard and not stalled.gradient
+    bench.groups.save(stalled, prepare(stalled.lease.step))
+    await asyncio.sleep(2)
+    assert server.state.saved == 5 and not bench.proposals.has_open
+
+
+@alone
+async def test_the_rest_of_a_void_group_is_added_up_again(server: Lone) -> None:
+    bench, spoiler = await Bench(server).begin(), step(0, hospital=B)
+    await bench.voted(step(1), spoiler, step(2), step(3))
+    await asyncio.sleep(0.05)
+    await server.reader.propose(honest(Refuse(spoiler, "server-lost")))
+    await asyncio.sleep(1.5)
+    assert bench.proposed[-1] == [step(1), step(2), step(3)] and server.state.saved == 4
+    assert len(bench.stored) == 2 and not bench.proposals.has_open
+    await bench.voted(step(4), step(5))
+    assert (await bench.computed(step(1, 0, hospital=B))).shard, "the spoiler goes alone"
+
+
+@alone
+async def test_a_revoked_hospital_costs_the_others_no_step(server: Lone) -> None:
+    bench = await Bench(server).begin()
+    bench.revoked = B.encode()
+    await bench.voted(step(1), step(0, hospital=B), step(2), step(3))
+    await asyncio.sleep(2)
+    assert (server.state.saved, server.state.refused, bench.proposed) == (4, 1, [])
+
+
+@alone
+async def test_a_step_goes_alone_if_there_is_no_buffer_beside_the_sums(server: Lone) -> None:
+    bench = await Bench(server, buffers=3).begin()
+    members = [await bench.computed(step(sequence)) for sequence in (1, 2, 3)]
+    assert [bool(each.gradient) for each in members] == [True, True, False]
+
+
+@alone
+async def test_a_step_goes_alone_if_an_earlier_one_runs_at_another_server(server: Lone) -> None:
+    bench = await Bench(server).begin()
+    assert (await bench.computed(step(2))).shard
