@@ -190,6 +190,8 @@ def on_one_machine(job: Job, root: Path, cores: int) -> Iterator[str]:
         f"{spelt(max(own_disks))} of disk and {spelt(estimate.hospital_memory_bytes)} of memory. "
         f"{_time_in_words(job, cores)}"
     )
+    if history := history_in_words(job):
+        yield history
     if slowness := slowness_of(job.numerics.trunk):
         yield slowness
     if prunes_to_fit(job) and server_bytes < whole_bytes:
@@ -209,6 +211,19 @@ def on_one_machine(job: Job, root: Path, cores: int) -> Iterator[str]:
         )
     if job.disks.history_mib and not is_pruned:
         yield "No history can be pruned without mirrors. Set `mirror = true` under `[disks]`."
+
+
+def history_in_words(job: Job) -> str:
+    """What `run` and `submit` say of a history that is large, and that nothing bounds."""
+    needs = Estimate(job).disk_needs
+    rounds = needs.steps // job.round_steps
+    size_bytes = history_bytes(rounds, needs.weights_bytes, needs.state_bytes)
+    if needs.is_small or job.disks.history_mib or prunes_to_fit(job):
+        return ""
+    return (
+        f"The trunk's history grows to about {spelt(size_bytes)}, and is kept on up to three "
+        "servers. To bound it, set `history_mib` under `[disks]`, and give every hospital a mirror."
+    )
 
 
 def _time_in_words(job: Job, cores: int) -> str:

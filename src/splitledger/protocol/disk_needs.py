@@ -21,6 +21,7 @@ SMALL_BYTES = 1 << 30
 JOURNAL_BYTES = 4 << 20  # SQLite's
 _LOG_STEP_BYTES = 400
 _LATE_BLOBS = 8  # gradients and sums of the steps that start before every server has heard
+_WAITING_BYTES = 4 << 30  # of stored gradients, beyond which only the rounds' needs count
 _RESERVED_STATES = 3  # a checkpoint, and a snapshot as a replica and as a part
 _FROZEN_COPIES = 2  # only the snapshot has the frozen weights
 
@@ -39,6 +40,14 @@ def planned_snapshots(job: Job) -> int:
         return 1
     has_spares = job.versions.rules > SECOND.rules and len(job.hospitals) > 1
     return job.epochs + has_spares * most_spare_snapshots(job.epochs)
+
+
+def most_stored_gradients(job: Job, weights_bytes: int) -> int:
+    """Returns how many gradients and groups' sums may wait for rounds before no step may start.
+
+    There is always room for the largest round, and for the smallest to be added up beside it.
+    """
+    return max(sum(round_span(job.round_steps)), _WAITING_BYTES // max(1, weights_bytes))
 
 
 def reserve_bytes(weights_bytes: int, state_bytes: int, frozen_bytes: int) -> int:
@@ -87,6 +96,7 @@ class DiskNeeds:
             rounds = min(rounds, self.least_rounds)
         # Steps wait for a round, run ahead of a slow one, or are still open.
         waiting = max(round_span(job.round_steps)[1], job.staleness_steps)
+        waiting = min(waiting, most_stored_gradients(job, self.weights_bytes))
         gradients = min(self.steps, waiting + job.open_steps)
         snapshots_bytes = planned_snapshots(job) * (self.state_bytes + self.frozen_bytes)
         blobs_bytes = history_bytes(rounds, *sizes) + gradients * self.weights_bytes

@@ -18,6 +18,7 @@ from splitledger.config.timing import (
 from splitledger.monitoring.delays import Pulse
 from splitledger.protocol import messages
 from splitledger.protocol.budget import Budget, bytes_for_passes, most_shares, room_bytes
+from splitledger.protocol.disk_needs import most_stored_gradients
 from splitledger.protocol.entries import (
     Add,
     Attest,
@@ -142,6 +143,7 @@ class TrunkServer(Keeper):
         self._budget.most_shares = most_shares(job.trunk_memory_mib << 20, *needs)
         self._all_credits = credits
         self._proposals = proposals = Proposals(archive, reader, attachment.hand_in, self._tasks)
+        self._most_stored = most_stored_gradients(job, weights_bytes)
         self._watch = Watch(archive)
         self._groups = Groups(
             *(model, weights_bytes, usual_members(job, weights_bytes), job.round_steps),
@@ -436,6 +438,8 @@ class TrunkServer(Keeper):
         # A server that has had no coordinator cannot tell, and must not hold up its next one.
         if (self._stranding.is_stranded or peers.lack_room) and self._attachment.is_in_touch:
             return 0
+        if self._are_rounds_backed_up():
+            return 0
         own = Means(
             self._credits,
             self._most_passes,
@@ -446,6 +450,11 @@ class TrunkServer(Keeper):
             has_long_passes=self._job.has_long_passes,
         )
         return offer(own, self._job.lease_s or LONGEST_LEASE_S, state.staleness_steps)
+
+    def _are_rounds_backed_up(self) -> bool:
+        """Whether as many gradients wait on the disks as `protocol/disk_needs.py` has room for."""
+        most, unapplied = self._most_stored, self._state.unapplied
+        return len(unapplied) >= most and sum(each.leads for each in unapplied) >= most
 
     def _situation(self) -> Situation:
         plan, name, unlogged_s = self._peers.plan, self._name, self._proposals.unlogged_s()
