@@ -1,6 +1,7 @@
 """A number that was once computed wrongly costs only the request that meets it.
 
-The oracle would notice a wrong number at once. So here it is each later try that gives another.
+The oracle notices a wrong number as soon as it is in the log. So where one is to be there already,
+it is each later try that gives another.
 """
 
 import contextlib
@@ -12,7 +13,7 @@ from msgspec.structs import replace
 
 from splitledger.hospital.rebuilding import Recomputed, Recomputer
 from splitledger.protocol.entries import Mark, Pause
-from splitledger.trunk.aggregation.states import States
+from splitledger.trunk.aggregation.states import OtherBitsError, States
 from tests.simulation import machines
 from tests.simulation.machines import Alliance, Machine
 from tests.simulation.model import mix
@@ -70,6 +71,41 @@ def test_a_hospital_rebuilds_past_one_server_that_miscomputes(faulty: str) -> No
         restart(hospital, is_wiped=True)
         run_for(alliance, 15)
         assert not said and alliance.oracle.replay.sites[hospital.name].cursor[0] == 2
+
+
+@pytest.mark.parametrize("lasts", [False, True], ids=["once", "always"])
+@pytest.mark.parametrize("where", ["weights", "optimiser"])
+@pytest.mark.parametrize("faulty", ["trunk-0", "trunk-2"], ids=["coordinator", "checker"])
+def test_no_round_that_one_server_miscomputes_enters_the_log(
+    faulty: str, where: str, lasts: bool
+) -> None:
+    """The oracle ends the run if one does, or if a later one is built on a wrong state."""
+    sound, struck = States._round, []
+
+    def wrong(states: States, advance, before, total, facts):
+        after = sound(states, advance, before, total, facts)
+        if states._name != faulty or (struck and not lasts):
+            return after
+        struck.append(facts.number)
+        if where == "optimiser":
+            return after._replace(state=mix(after.state))
+        return sound(states, advance, before, mix(total), facts)
+
+    def excuse(machine: Machine, cause: Exception) -> str | None:
+        """A coordinator stops if it cannot make a version again on which two servers agreed."""
+        is_due = lasts and machine.name == faulty and isinstance(cause, OtherBitsError)
+        return "faulty server stopped" if is_due else None
+
+    with (
+        trained() as (alliance, _, _),
+        mock.patch.object(States, "_round", wrong),
+        mock.patch.object(Machine, "_excuse", excuse),
+    ):
+        versions = alliance.oracle.replay.versions
+        run_for(alliance, 5 if lasts else 0.5)
+        before = len(versions)
+        run_for(alliance, 0.5)
+        assert struck and len(versions) > before
 
 
 def test_a_snapshot_that_cannot_be_made_stops_no_coordinator() -> None:

@@ -152,6 +152,8 @@ async def test_a_running_subtotal_counts_only_if_it_begins_what_is_asked_for(
 
 # Rounds.
 
+UNCHECKED = mock.Mock(ask=mock.AsyncMock(return_value=None))  # as with one server
+
 
 async def closing(server: Lone, steps: int, round_steps: int = 1) -> mock.Mock:
     """Returns the coordinator's `Versions`, with its `states`, to show what they were given."""
@@ -161,7 +163,8 @@ async def closing(server: Lone, steps: int, round_steps: int = 1) -> mock.Mock:
     versions.states = states = mock.Mock(wraps=states_of(server))
     sums = mock.Mock(total=mock.AsyncMock(return_value=TOTAL))
     parts = server.archive, server.reader, server.peers, server.replicas
-    server.closing = asyncio.create_task(Rounds(round_steps, *parts, versions, states, sums).run())
+    rounds = Rounds(round_steps, *parts, versions, states, sums, UNCHECKED)
+    server.closing = asyncio.create_task(rounds.run())
     return versions
 
 
@@ -208,7 +211,7 @@ async def test_a_round_is_offered_proposed_until_it_lands_and_remembered(server:
 async def test_a_new_coordinator_is_not_blamed_for_a_round_that_was_overdue(server: Lone) -> None:
     server.reads(*OPENING, save(step(0)))
     parts = server.archive, server.reader, server.peers, server.replicas
-    rounds = Rounds(1, *parts, versions_of(server), states_of(server), sums_of(server))
+    rounds = Rounds(1, *parts, versions_of(server), states_of(server), sums_of(server), UNCHECKED)
     await started(rounds.watch(), 1000)
     assert not rounds.keeps_up
     await started(rounds.run())
@@ -346,7 +349,7 @@ async def test_a_successor_is_not_blamed_while_it_makes_earlier_rounds_again(ser
     states = dataclasses.replace(states_of(server), _workers=mock.Mock(run=slowly))
     parts = server.archive, server.reader, server.peers, server.replicas
     sums = mock.Mock(total=lambda _: asyncio.Event().wait())
-    rounds = Rounds(1, *parts, versions_of(server), states, sums)
+    rounds = Rounds(1, *parts, versions_of(server), states, sums, UNCHECKED)
     await started(rounds.watch())
     await started(rounds.run())
     while CHECKPOINT_ROUNDS - 1 not in states._latest:

@@ -39,6 +39,7 @@ from splitledger.protocol.entries import (
     Tagged,
 )
 from splitledger.protocol.generations import Generation
+from splitledger.protocol.models import RoundFacts
 from splitledger.protocol.notices import Answer, Notice, RunId, ServerName, SiteNotice
 from splitledger.protocol.release import NUMBERS
 from splitledger.protocol.roster import Roster
@@ -446,6 +447,20 @@ class AddUp(Tagged, frozen=True):
     is_early: bool = False  # the caller will say `Done` when it has memory for the answer
 
 
+class CheckRound(Tagged, frozen=True):
+    """Asks a server to apply a round that is not in the log yet. It answers `RoundDigests`.
+
+    The round's sum follows as `Content`, so that the check need not wait for any disk.
+    """
+
+    facts: RoundFacts
+
+
+class RoundDigests(Tagged, frozen=True):
+    served: Digest
+    state: Digest  # as a wrong bit in the optimiser would show only in later weights
+
+
 class Content(Tagged, frozen=True):
     """+ Carries only its payload."""
 
@@ -779,6 +794,8 @@ Message = (
     | Fetch
     | AskHoldings
     | AddUp
+    | CheckRound
+    | RoundDigests
     | Content
     | FetchVersion
     | Version

@@ -23,6 +23,7 @@ from splitledger.protocol.messages import (
     AskSnapshots,
     Attach,
     CheckIn,
+    CheckRound,
     Examine,
     Fetch,
     FetchLog,
@@ -45,7 +46,7 @@ from splitledger.protocol.messages import (
 _OPENINGS: dict[str, tuple[type[Message], ...]] = {
     "hospital": (Ask, Stripe, Listen, Recompute, Follow, Propose, AskSnapshots),
     "trunk": (
-        *(Attach, PreVote, Store, Fetch, AddUp, Version, FetchVersion, FetchLog),
+        *(Attach, PreVote, Store, Fetch, AddUp, CheckRound, Version, FetchVersion, FetchLog),
         AskHoldings,
         Examine,  # for the room on its disk
         Inventory,  # of a closed job

@@ -45,6 +45,7 @@ from splitledger.protocol.ports import (
 from splitledger.protocol.rights import may_propose
 from splitledger.protocol.screening import could_count
 from splitledger.protocol.timetable import Means, Situation, offer
+from splitledger.trunk.aggregation.checks import Checks
 from splitledger.trunk.aggregation.pruning import Pruning
 from splitledger.trunk.aggregation.rounds import Rounds
 from splitledger.trunk.aggregation.running import RunningSubtotal
@@ -129,8 +130,9 @@ class TrunkServer(Keeper):
             running,
             ports.aside,
         )
+        self._checks = Checks(weights_bytes, archive, peers, replicas, states, network, waits)
         self._rounds = Rounds(
-            job.round_steps, archive, reader, peers, replicas, versions, states, sums
+            job.round_steps, archive, reader, peers, replicas, versions, states, sums, self._checks
         )
         self._reserve = Reserve(peers, versions, ports.disk, waits)
         self._room = Room(job, state, reader, peers, versions, ports.disk, network, waits)
@@ -347,6 +349,8 @@ class TrunkServer(Keeper):
                 await channel.send(self._election.answer())
             case messages.AddUp():
                 await self._sums.answer(channel, opening)
+            case messages.CheckRound():
+                await self._checks.answer(channel, opening)
             case messages.Version() | messages.FetchVersion():
                 await self._versions.answer(channel, opening)
             case messages.CheckIn():

@@ -1,8 +1,8 @@
 """Turns saved steps into the next version of the trunk, on the coordinator.
 
 Closing a round is: add up its gradients, take one optimiser step, store the sum as three replicas,
-and propose `Round`. That is a pure function of the log, so if two servers do it, the first entry to
-land counts and the other's work is wasted, nothing worse.
+have the result checked (`checks.py`) and propose `Round`. That is a pure function of the log, so if
+two servers do it, the first entry to land counts and the other's work is wasted, nothing worse.
 
 Two loops run side by side, because a sum takes as long as its slowest server. `_sum_from` chooses
 each round's steps and starts its sum, and `_close_from` takes the sums in order. While the second
@@ -20,11 +20,12 @@ from splitledger.config.timing import ROUND_S, SLOW_S
 from splitledger.protocol.budget import SMALL_BYTES
 from splitledger.protocol.entries import Round, Saved
 from splitledger.protocol.groups import whole_groups
-from splitledger.protocol.messages import Version
+from splitledger.protocol.messages import RoundDigests, Version
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.points import reach
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, round_span
 from splitledger.protocol.steps import Blob
+from splitledger.trunk.aggregation.checks import Checks
 from splitledger.trunk.aggregation.states import States
 from splitledger.trunk.aggregation.sums import Sums
 from splitledger.trunk.aggregation.versions import Versions
@@ -52,6 +53,7 @@ class Rounds:
     _versions: Versions
     _states: States
     _sums: Sums
+    _checks: Checks
 
     def __post_init__(self) -> None:
         self._state = self._log.state
@@ -140,19 +142,22 @@ class Rounds:
             start += len(steps)
 
     async def _close_from(self, first: int, summing: collections.deque[_Summing]) -> None:
-        """Returns once the log has taken another server's round in place of its own."""
+        """Returns once the log has taken another server's round in place of its own.
+
+        It also returns if a checker has come to other digests, so that all is computed again.
+        """
         await self._states.catch_up(first - 1)
         for version in itertools.count(first):
             await self._moved.until(lambda: summing)
             await summing[0].total
             self._is_computing = True
             trunk = await self._close(version, summing.popleft())
-            if self._state.newest != self._proposed:
+            if trunk is None or self._state.newest != self._proposed:
                 break
             self._built_on = self._proposed
             self._states.keep_as_latest(version, trunk)
 
-    async def _close(self, version: int, summed: _Summing) -> Buffer:
+    async def _close(self, version: int, summed: _Summing) -> Buffer | None:
         """Returns the state that it proposed, once the log has a round of this number."""
         reach("trunk.round-summed")
         steps, total = summed.steps, summed.total.result()
@@ -160,11 +165,18 @@ class Rounds:
         checkpoint = None
         async with asyncio.TaskGroup() as group:
             of_sum = group.create_task(self._keep("sum", version, total))
-            trunk, served, served_digest = await self._states.advance(total, facts)
+            elsewhere = group.create_task(self._checks.ask(facts, total))
+            trunk, served, served_digest = after = await self._states.advance(total, facts)
             self._versions.offer(Version(version, tuple(self._others())), served, served_digest)
             if version % CHECKPOINT_ROUNDS == 0:
                 # A write that is overdue goes on while the next round changes the state.
                 checkpoint = await self._keep("state", version, await self._states.set_aside(trunk))
+            own = RoundDigests(served_digest, checkpoint) if checkpoint else None
+            own = own or await self._states.digests_of(after)
+        if (checked := elsewhere.result()) and checked[1] != own:
+            self._checks.note_difference(checked[0], version)
+            self._states.forget()
+            return None
         reach("trunk.round-recorded")
         through = steps[-1].index + 1
         self._proposed = Round(

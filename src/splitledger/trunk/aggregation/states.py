@@ -25,10 +25,12 @@ from splitledger.config.timing import LOOK_S, REPAIR_S
 from splitledger.errors import FatalError
 from splitledger.protocol.budget import SMALL_BYTES
 from splitledger.protocol.entries import Round
+from splitledger.protocol.messages import RoundDigests
 from splitledger.protocol.models import Buffer, ModelError, NonFiniteError, RoundFacts, TrunkModel
 from splitledger.protocol.ports import Workers
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.steps import Blob, digest
+from splitledger.trunk.hashing import digest_by_chunks
 from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.replicas.placement import Replicas
 
@@ -65,6 +67,13 @@ class Advanced(NamedTuple):
     served_digest: bytes
 
 
+class _Checked(NamedTuple):
+    """A round that this server has applied for the coordinator, and that the log may yet take."""
+
+    facts: RoundFacts
+    after: Advanced
+
+
 @dataclass
 class States:
     _name: str
@@ -83,6 +92,8 @@ class States:
         self._older: dict[int, Buffer] = {}  # of a few versions, the last used last
         # Once a round has spoilt a state, no other after the same checkpoint is tried in place.
         self._spoilt_after: int | None = None
+        self._checked_round: _Checked | None = None
+        self._asked_for = 0  # the last round that it was to check
         self._catching_up = asyncio.Lock()
         self._computing = asyncio.Lock()  # the budget has room for the owners of one round
 
@@ -127,14 +138,41 @@ class States:
         async with self._catching_up:
             await self._latest_at(version, fetch or self._replicas.until_fetched)
 
+    async def check(self, total: Buffer, facts: RoundFacts, fetch: Fetch) -> RoundDigests:
+        """Applies the next round as the coordinator has. It is the latest once the log has it."""
+        async with self._catching_up:
+            if facts.number == self._asked_for:  # so one of the two may have had a wrong state
+                self.forget()
+            self._asked_for = facts.number
+            await self._latest_at(facts.number - 1, fetch)
+            after = await self.advance(total, facts, fetch)
+            self._checked_round = _Checked(facts, after._replace(served=b""))
+            return await self.digests_of(after)
+
+    async def digests_of(self, after: Advanced) -> RoundDigests:
+        return RoundDigests(after.served_digest, await digest_by_chunks(after.state))
+
+    def forget(self) -> None:
+        """Every state is then made again from a checkpoint."""
+        self._latest, self._older, self._checked_round = {}, {}, None
+
+    def _settle_the_check(self) -> None:
+        if (checked := self._checked_round) and checked.facts.number <= self._state.version:
+            self._checked_round, closed = None, self._log.closed(checked.facts.number)
+            logged = closed.facts, closed.round.served_digest
+            if logged == (checked.facts, checked.after.served_digest):
+                self.keep_as_latest(checked.facts.number, checked.after.state)
+
     async def stand_by(self, is_next: Callable[[], bool], weights_bytes: int) -> NoReturn:
         """Keeps a latest state whenever this server is next in line to be the coordinator."""
         state = self._state
         while True:
             version = state.version
-            if not is_next():
+            self._settle_the_check()
+            is_checking = 0 < self._asked_for >= version  # and so keeps up in any case
+            if not (is_next() or is_checking):
                 self._latest = self._latest if state.coordinator == self._name else {}
-            elif self._rounds_behind() * weights_bytes >= STANDBY_BYTES:
+            elif not is_checking and self._rounds_behind() * weights_bytes >= STANDBY_BYTES:
                 await self._try_to_catch_up(version)
             await self._log.until(lambda: state.version > version, LOOK_S)  # noqa: B023
 
@@ -190,6 +228,7 @@ class States:
                     self.remember(number, copy)
 
     async def _latest_at(self, version: int, fetch: Fetch) -> None:
+        self._settle_the_check()
         start = max(self._latest, default=-1)
         if not max(checkpoint_of(version), self._nearest_at_hand(version)) <= start <= version:
             self._latest = {}
