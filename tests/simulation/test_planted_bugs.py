@@ -489,11 +489,9 @@ def sum_of_a_saved_group_taken_for_garbage(patch: Patch) -> None:
 
 
 @breaks("leases", seeds=GROUP_SEEDS)
-def group_sealed_by_its_longest_lease(patch: Patch) -> None:
-    @around(patch, proposals.Proposals, "save_group")
-    async def _(true, self, leases, group):
-        last_s = max(lease.expires_s for lease in leases)
-        await true([dataclasses.replace(lease, expires_s=last_s) for lease in leases], group)
+def group_sealed_without_a_look_at_the_clock(patch: Patch) -> None:
+    seal_for = proposals.seal_for
+    patch.setattr(proposals, "seal_for", lambda group, state, _: seal_for(group, state, 1.0))
 
 
 @breaks("order", "replay", seeds=GROUP_SEEDS)

@@ -4,7 +4,7 @@ import asyncio
 from unittest import mock
 
 from splitledger.concurrency import now_s
-from splitledger.protocol.entries import GroupCommit, Refuse, SaveGroup, decode_entry
+from splitledger.protocol.entries import GroupCommit, Refuse, SaveGroup, SealGroup, decode_entry
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.messages import Submission
 from splitledger.protocol.ports import DeclinedError
@@ -124,6 +124,24 @@ async def test_the_rest_of_a_void_group_is_added_up_again(server: Lone) -> None:
     assert len(bench.stored) == 2 and not bench.proposals.has_open
     await bench.voted(step(4), step(5))
     assert (await bench.computed(step(1, 0, hospital=B))).shard, "the spoiler goes alone"
+
+
+@alone
+async def test_a_group_is_void_if_its_first_lease_has_ended_when_it_lands(server: Lone) -> None:
+    bench, append = await Bench(server).begin(), server.ledger.append
+
+    async def late(proposal: bytes) -> int:
+        await asyncio.sleep(LEASE_S - 0.6 if b"SaveGroup" in proposal else 0)
+        return await append(proposal)
+
+    server.ledger.append = late
+    await bench.voted(step(1))
+    await asyncio.sleep(0.9)
+    await bench.voted(*(later := [step(0, hospital=B), step(1, hospital=B)]))
+    await asyncio.sleep(LEASE_S + 2)
+    [seal] = (each for each in map(decode_entry, server.ledger.entries) if type(each) is SealGroup)
+    assert -900 < seal.lease_left_ms < 0, "though the later leases still ran"
+    assert [each.save.step for each in server.state.unapplied] == [step(0), *later]
 
 
 @alone
