@@ -11,6 +11,7 @@ peft`. Choose settings on `--split val`. See journal/pretrained-trunks.md.
 """
 
 import argparse
+import functools
 import json
 from collections import OrderedDict
 from concurrent.futures import ThreadPoolExecutor
@@ -75,16 +76,21 @@ class Encoder(nn.Module):
         return torch.cat([tokens[:, 0], tokens[:, 1:].mean(1)], 1)
 
 
-def resnet(findings: int, only_last_block: bool) -> SplitNetwork:
+@functools.cache  # as a job builds its network many times
+def downloaded(model: str, file: str) -> Path:
     from huggingface_hub import hf_hub_download
 
+    return Path(hf_hub_download(model, file))
+
+
+def resnet(findings: int, only_last_block: bool) -> SplitNetwork:
     stem = OrderedDict(conv1=nn.Conv2d(3, 64, 7, 2, 3, bias=False), bn1=nn.BatchNorm2d(64))
     stages = OrderedDict(
         (f"layer{number}", nn.Sequential(Residual(inputs, outputs), Residual(outputs, outputs)))
         for number, (inputs, outputs) in enumerate([(64, 64), (64, 128), (128, 256)], start=1)
     )
     loaded = nn.Sequential(stem | stages).requires_grad_(not only_last_block)
-    given = load_file(hf_hub_download("timm/resnet18.a1_in1k", "model.safetensors"))
+    given = load_file(downloaded("timm/resnet18.a1_in1k", "model.safetensors"))
     loaded.load_state_dict({name: given[name] for name in loaded.state_dict()})
     stages["layer3"][-1].requires_grad_()
     return SplitNetwork(
@@ -98,7 +104,8 @@ def resnet(findings: int, only_last_block: bool) -> SplitNetwork:
 def dino(findings: int, with_lora: bool) -> SplitNetwork:
     from transformers import AutoModel
 
-    model = AutoModel.from_pretrained("facebook/dinov2-small").train()
+    files = [downloaded("facebook/dinov2-small", f) for f in ("config.json", "model.safetensors")]
+    model = AutoModel.from_pretrained(files[0].parent).train()
     del model.encoder.layer[4:]
     if with_lora:
         from peft import LoraConfig, inject_adapter_in_model

@@ -104,6 +104,7 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [Large trunks](large-trunks.md) | threads that own a weight each, updates in place, a standby, and old states on the disk | owner processes; a new state for each round |
 | [Replay](replay.md) | small tasks, on a process for each core | threads |
 | [Compression](compression.md) | bfloat16 or 8 bits, on request | one scale for each study |
+| [The narrow cut](narrow-cut.md) | learned projections of patches in 8 bits, first fitted on made-up pictures | fewer channels alone; fewer places; 4 bits; a random basis |
 | [The sparse cut](sparse-cut.md) | a bitmap for each study, proved harmless on autograd's graph | one bitmap for the batch; a trial alone |
 | [Benchmarks](benchmarks.md) | each reference at its best | its usual, slower way |
 

@@ -117,6 +117,7 @@ ROWS = [
     Refused("network.variables", {"age": [0, 99]}, FOLDER | ONE_MODEL, "must never go"),
     Acts("network.cut", "int8", NPZ, [by.weights]),
     Refused("network.cut", "sparse-int8", NPZ | {"batch_size": 3}, 'write `cut = "int8"`'),
+    Acts("network.cut_kib", 8, STAND_IN, [by.weights]),
     Acts("network.one_model", True, NPZ, [by.weights]),
     Acts("network.outputs", "log-probabilities", NPZ, LEARNED),
     Refused("network.outputs", "probabilities", STAND_IN, BUILT_IN),

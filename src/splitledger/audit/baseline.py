@@ -93,7 +93,9 @@ def unapplied(job: Job, alone: str | None) -> list[str]:
     unsplit, said = _unsplit(job, alone), []
     if job.network.one_model != unsplit.network.one_model:
         said.append("`network.one_model` is not applied: the baseline trains the bottom too.")
-    if job.network.cut not in (None, "float32", "sparse"):
+    if job.network.cut_kib != unsplit.network.cut_kib:
+        said.append("`network.cut_kib` is not applied: nothing is sent, so the cut stays whole.")
+    if job.network.cut not in (None, "float32", "sparse", unsplit.network.cut):
         said.append("`network.cut` is not applied: nothing is sent, so nothing is rounded.")
     if job.numerics.trunk == "bfloat16":
         said.append("`numerics.trunk` is not applied: it chooses the kernels of trunk servers.")
@@ -137,12 +139,13 @@ def central_job(job: Job, studies: int) -> Job:
 
 
 def _unsplit(job: Job, alone: str | None) -> Job:
-    """Leaves out what only splitting asks for: a frozen, public bottom, and rounding at the cut.
+    """Leaves out what only splitting asks for: a frozen, public bottom, and a smaller cut.
 
     Pooled studies have left their hospitals, so they keep the job's noise. One that trains alone
     has nobody to hide its studies from, and noise would flatter the alliance.
     """
-    job = replace(job, network=replace(job.network, cut="float32"))
+    if not (job.start and job.network.cut_kib):  # whose weights fit only its projections
+        job = replace(job, network=replace(job.network, cut="float32", cut_kib=None))
     if alone:
         job = replace(job, privacy=Privacy(common_start=job.privacy.common_start))
     if job.start:  # the weights of one model fit only one model

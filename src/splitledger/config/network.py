@@ -4,6 +4,7 @@ import re
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta
+from msgspec.structs import replace
 
 from splitledger.config.files import Section
 from splitledger.config.names import plain
@@ -54,6 +55,13 @@ class NetworkChoice(Section, frozen=True, kw_only=True):
     """The format of the activations: `"float32"`, `"bfloat16"`, `"int8"`, `"sparse"`,
     `"sparse-bfloat16"` or `"sparse-int8"`. The default rounds nothing."""
 
+    # Gives the stand-in 16 times fewer bytes at 32. It is off because it changes the network, adds
+    # to the arithmetic on both sides, and may cost accuracy. Set it if the hospitals' links limit
+    # the speed. See journal/narrow-cut.md.
+    cut_kib: Annotated[int, Meta(ge=1)] | None = None
+    """The most KiB that one study may send in a step, and receive. splitledger adds learned
+    projections around the cut, unless the activations fit as they are or in bfloat16."""
+
     # Ends the job with one model for every site: the bottom is public and frozen, and the head is
     # trained with the trunk. No gradient comes back, which halves the bytes. It is off because a
     # server can then reconstruct the scans exactly. Turn it on if the model must serve a site
@@ -77,6 +85,11 @@ class NetworkChoice(Section, frozen=True, kw_only=True):
             for name in names:
                 if name.startswith("/") or ".." in name.split("/") or "\0" in name:
                     raise ValueError(f"`{key}` has {name}. Give a path within the code's folder.")
+
+
+def left_wide(choice: NetworkChoice) -> NetworkChoice:
+    """Returns the choice of the network as its user wrote it, without projections at its cuts."""
+    return replace(choice, cut_kib=None)
 
 
 def range_of(variable: Variable) -> tuple[float, float] | None:

@@ -18,6 +18,7 @@ from splitledger.config.versions import FIRST
 from splitledger.learning.network.building import BuiltNetwork
 from splitledger.learning.network.parts import Part
 from splitledger.learning.network.pretrained import loaded_matrices
+from splitledger.learning.network.projections import is_projection
 from splitledger.learning.optimisers import Rule
 
 _CHANGE_OF_ALL = 0.06  # the shares of their sizes by which all matrices move in a step, added up
@@ -26,6 +27,7 @@ _PEAK_RATES = {"bottom": 0.04, "trunk": 0.015}  # of the job in which those two 
 _ADAPTER_HASTE = 3  # for new matrices beside frozen pretrained ones, as LoRA adds
 _ADAPTER_MEMORY = 0.4  # of their momentum's usual length, which adds to a gradient's delay
 _LAST_SHARE = 0.2  # of the head's rate, for its last matrix while adapters are trained
+_PROJECTION_SHARE = 0.1  # of a pretrained part's rate, for a narrow cut: journal/narrow-cut.md
 _LEAST_SHARE = 0.1  # of a part's matrices' values. A table of positions in a new part has fewer.
 
 
@@ -36,6 +38,8 @@ class FineTuning:
         self._part = part.name
         self._factors: dict[str, tuple[float, float]] = {}  # for the rate and the decay, by weight
         self._shortens_memory = False
+        self._projections = [name for name in part.trained if is_projection(name)]
+        self._projection_share = _projection_share(job, network, part) if self._projections else 1
         if not _has_default_rate(job, part) or not (pretrained := _pretrained_in(network, part)):
             return
         is_learnt = _is_learnt(part, pretrained)
@@ -56,7 +60,9 @@ class FineTuning:
     def rules(self, rule: Rule) -> dict[str, Rule]:
         """Returns the part's rule under the part's name, and that of each weight that differs."""
         shorter = max(0.0, 1 - (1 - rule.momentum) / _ADAPTER_MEMORY)
-        return {self._part: rule} | {
+        rate = rule.learning_rate * self._projection_share
+        of_projections = rule._replace(learning_rate=rate, weight_decay=0)
+        rules = {self._part: rule} | {
             name: rule._replace(
                 learning_rate=rule.learning_rate * for_rate,
                 weight_decay=rule.weight_decay * for_decay,
@@ -64,6 +70,7 @@ class FineTuning:
             )
             for name, (for_rate, for_decay) in self._factors.items()
         }
+        return rules | dict.fromkeys(self._projections, of_projections)
 
 
 def last_layer_rules(job: Job, network: BuiltNetwork, of_head: Rule) -> dict[str, Rule]:
@@ -78,8 +85,14 @@ def last_layer_rules(job: Job, network: BuiltNetwork, of_head: Rule) -> dict[str
     return dict.fromkeys(last, of_head._replace(learning_rate=_LAST_SHARE * of_head.learning_rate))
 
 
+def _projection_share(job: Job, network: BuiltNetwork, part: Part) -> float:
+    """Beside new weights a projection has far to go. Beside pretrained ones it is nearly right."""
+    pretrained = job.training.optimiser == "muon" and _pretrained_in(network, part)
+    return _PROJECTION_SHARE if pretrained and _is_learnt(part, pretrained) else 1
+
+
 def _is_learnt(part: Part, pretrained: frozenset[str]) -> bool:
-    values = {name: each.numel() for name, each in part.initial.items() if each.dim() > 1}
+    values = {name: each.numel() for name, each in _own(part).items() if each.dim() > 1}
     return sum(values[name] for name in pretrained) >= _LEAST_SHARE * sum(values.values())
 
 
@@ -94,11 +107,17 @@ def _pretrained_in(network: BuiltNetwork, part: Part) -> frozenset[str]:
     if part.name == "trunk" or part is network.bottom:
         return network.pretrained.intersection(part.initial)
     # A secret bottom was built with another key already.
-    return loaded_matrices(part.initial, network.bottom.initial)
+    return loaded_matrices(_own(part), network.bottom.initial)
 
 
 def _matrices(part: Part) -> list[str]:
-    return [name for name in part.trained if part.initial[name].dim() > 1]
+    own = _own(part)
+    return [name for name in part.trained if name in own and own[name].dim() > 1]
+
+
+def _own(part: Part) -> dict[str, Tensor]:
+    """Its weights without those of a narrow cut, which are neither drawn nor pretrained."""
+    return {name: each for name, each in part.initial.items() if not is_projection(name)}
 
 
 def _size(weight: Tensor) -> float:

@@ -26,6 +26,7 @@ from splitledger.learning import first_muon, muon
 from splitledger.learning.adding import KEPT
 from splitledger.learning.network.definition import OptimiserFactory, PartName
 from splitledger.learning.network.parts import Part
+from splitledger.learning.network.projections import is_projection
 from splitledger.learning.tensors import Tensors, decode, encode, is_missing
 
 _UPDATES = f"{KEPT}updates"
@@ -59,7 +60,7 @@ def update(
     """Takes one step in place. Each part or weight follows its rule, unless it has a factory.
 
     A matrix decays towards its anchor if it has one, and otherwise towards zero. The weights that
-    are `apart` follow their rules even if their part has a factory.
+    are `apart` follow their rules even if their part has a factory, and so do a narrow cut's.
     """
     number = updates_in(state) + 1
     state[_UPDATES] = torch.tensor([number])
@@ -67,7 +68,8 @@ def update(
         given = filter(gradients.__contains__, part.trained)  # which may be one owner's share
         own = {name: None if is_missing(gradients[name]) else gradients[name] for name in given}
         rule = rules[part.name]
-        for name in [name for name in own if part.name not in factories or name in apart]:
+        ours = (n for n in own if part.name not in factories or n in apart or is_projection(n))
+        for name in [*ours]:
             key, gradient = f"{KEPT}{_PASSED_OVER}.{name}", own.pop(name)
             if gradient is None:
                 state[key] = torch.tensor([int(state.get(key, 0)) + 1])

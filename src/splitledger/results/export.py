@@ -35,6 +35,7 @@ from splitledger.learning.network.joined import (
     EXPORTED_OFFSETS,
     GIVES_LOGITS,
     IN_TURN,
+    NARROWING,
     OFFSETS,
     fill,
     joined,
@@ -84,13 +85,15 @@ def as_program(model: OwnModel, trunk_part: bytes, as_logits: bool = False) -> b
 
 
 def as_weights(model: OwnModel, trunk_part: bytes, as_logits: bool = False) -> bytes:
-    """Of a model that was given whole, they are its `state_dict`."""
+    """Of a model that was given whole, they are its `state_dict`, unless its cut was narrowed."""
     choice, weights = model.job.network, _weights(model, trunk_part)
     (trained, offsets), in_turn = _trained(model, weights), inexact_norms(model, weights)
     tensors = _tensors(model, trained, offsets)
     whole = _of_the_parts(model.network, trained, offsets, in_turn)
     compare_with_predict(whole, model, weights)
     recipe = {"build": choice.build, "options": choice.options, "seed": model.job.seed}
+    if any(model.network.narrowing):
+        recipe |= {NARROWING: model.network.narrowing, "cut_after": choice.cut_after}
     if in_turn:
         recipe[IN_TURN] = in_turn
         logging.getLogger(__name__).warning(
@@ -107,7 +110,7 @@ def as_weights(model: OwnModel, trunk_part: bytes, as_logits: bool = False) -> b
         "persistent buffer."
     )
     # Whoever loads a `state_dict` without splitledger builds the model with other random numbers.
-    seeds = [model.job.seed] if trained.model is None else [model.job.seed, model.job.seed ^ 1]
+    seeds = [model.job.seed, *[model.job.seed ^ 1] * _is_a_state_dict(model, trained)]
     with blamed(choice, "its tensors alone do not give the trained model", fix):
         build = cast(Callable[..., SplitNetwork], load_function(choice))
         for seed in seeds:
@@ -129,9 +132,14 @@ def _weights(model: OwnModel, trunk_part: bytes) -> Tensors:
     return decode(model.own_part) | decode(Trunk(model.job).served(trunk_part))
 
 
+def _is_a_state_dict(model: OwnModel, trained: SplitNetwork) -> bool:
+    """The model's own tensors would load without its projections, and give wrong answers."""
+    return trained.model is not None and not any(model.network.narrowing)
+
+
 def _tensors(model: OwnModel, trained: SplitNetwork, offsets: Tensor | None) -> Tensors:
     held = tensors_of(nn.ModuleDict(trained.parts))
-    if trained.model is not None:
+    if _is_a_state_dict(model, trained):
         common = as_cut(model.job.network, model.network.setting)
         fill(nn.ModuleDict(common.parts), held)  # which are the model's own
         assert common.model is not None

@@ -101,7 +101,8 @@ def fit(
         seed=job.seed,
         epochs=epochs,
         batch_size=job.batch_size,
-        network=replace(job.network, cut="float32"),
+        # A narrow cut's projections depend on the format.
+        network=job.network if job.network.cut_kib else replace(job.network, cut="float32"),
         data=Data(findings=findings),
         scans=replace(scans, measurements=findings),  # as no gradient leaves this process
         privacy=Privacy(common_start=job.privacy.common_start),
@@ -146,6 +147,7 @@ def _train(
     for step in range(steps := job.total_steps):
         try:
             outer = site.begin(state, step)
+            bitmaps = network.wire.bitmaps_in(outer.activations)
             received = network.wire.unpack(outer.activations).requires_grad_()
             if site.has_trunk_statistics:
                 features = network.trunk.train(frozen, received, *site.chance_key(step)).output
@@ -153,7 +155,8 @@ def _train(
                 features = network.trunk.frozen(frozen, received)
             pulled = from_wire(outer.turn(to_wire(features)), network.feature_shape)
             gradient = pull_back([(features, pulled)], {"": received})[""]
-            state = site.apply(state, outer.finish(network.wire.pack(gradient)), progress=1)
+            sent_back = network.wire.pack_gradient(gradient, bitmaps)
+            state = site.apply(state, outer.finish(sent_back), progress=1)
         except NonFiniteError as error:
             raise FatalError(f"In step {step}, {error}. Check the scans' scale.") from None
         tell(f"step {step + 1:,} of {steps:,}")

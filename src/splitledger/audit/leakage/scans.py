@@ -28,6 +28,7 @@ from splitledger.learning.network.building import build_network, network_of
 from splitledger.learning.network.cutting import Piece
 from splitledger.learning.network.definition import Setting
 from splitledger.learning.network.one_model import WithSkips
+from splitledger.learning.network.projections import Narrowed
 from splitledger.learning.network.recording import tensors_in
 from splitledger.learning.tensors import decode
 
@@ -216,7 +217,9 @@ def _as_maps(activations: Tensor) -> Tensor:
 
 def _side_by_side(bottom: nn.Module, sent: Tensor) -> Tensor:
     """Several tensors cross a cut flat. The attacker makes them the channels of one set of maps."""
-    if not isinstance(bottom, Piece | WithSkips) or len(tensors := bottom.tensors_in(sent)) == 1:
+    if not isinstance(bottom, Piece | Narrowed | WithSkips):
+        return sent
+    if len(tensors := bottom.tensors_in(sent)) == 1:
         return sent
     maps = [_as_maps(each if each.dim() > 1 else each[:, None]) for each in tensors]
     size = max((each.shape[2:] for each in maps), key=math.prod)

@@ -16,6 +16,7 @@ from splitledger.config.scans import PATHS
 from splitledger.data.synthetic import held_out_count
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.parts import Part
+from splitledger.learning.network.projections import is_projection
 from splitledger.learning.optimisers import Rule
 from splitledger.learning.update_rules import HospitalRules, RoundRules
 from splitledger.protocol.models import RoundFacts
@@ -88,8 +89,10 @@ def _numbers(rule: Rule) -> dict[str, float]:
 
 
 def _of_an_own_optimiser(network: BuiltNetwork, part: Part) -> dict[str, Any]:
-    weights = [nn.Parameter(part.initial[name].clone()) for name in part.trained]
-    for name, weight in zip(part.trained, weights, strict=True):
+    if not (names := [name for name in part.trained if not is_projection(name)]):
+        return {"optimiser": None}
+    weights = [nn.Parameter(part.initial[name].clone()) for name in names]
+    for name, weight in zip(names, weights, strict=True):
         vars(weight).update(part.attributes[name])
     optimiser = network.optimisers[part.name](weights)
     groups = [{k: v for k, v in each.items() if k != "params"} for each in optimiser.param_groups]

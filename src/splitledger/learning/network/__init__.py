@@ -11,6 +11,9 @@ cutting.py       cuts that in three, after two layers
 agreement.py     shows that the three compute what the whole model does
 candidates.py    lists where else it could be cut
 pretrained.py    starts a whole model from a file of weights
+narrowing.py     plans how its cuts are narrowed to `network.cut_kib`
+projections.py   the layers that do so
+bases.py         fits their first weights, on made-up pictures
 views.py         lets it take several views, and clinical variables
 one_model.py     moves all that is learned into the trunk
 parts.py         makes each of its three modules a pure function of named weights

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from torch import Tensor, nn
 
 from splitledger.config.job import Job
-from splitledger.config.network import STAND_IN, CutFormat, NetworkChoice
+from splitledger.config.network import STAND_IN, CutFormat, NetworkChoice, left_wide
 from splitledger.config.versions import FIRST, SECOND
 from splitledger.errors import BadInputError, is_passing
 from splitledger.learning import draws
@@ -31,10 +31,12 @@ from splitledger.learning.network.cutting import CutError, cut
 from splitledger.learning.network.definition import Setting, SplitNetwork
 from splitledger.learning.network.ending import Ending
 from splitledger.learning.network.joined import layers_of, start_in_training
+from splitledger.learning.network.narrowing import Start, formats_within, start_of
 from splitledger.learning.network.one_model import OF_THE_HEAD, as_one_model
 from splitledger.learning.network.own_files import watched
 from splitledger.learning.network.parts import Part, Skips
 from splitledger.learning.network.pretrained import load_weights, loaded_matrices
+from splitledger.learning.network.projections import Plan, narrowed
 from splitledger.learning.network.torch_draws import KeyedDraws
 from splitledger.learning.network.user_code import file_digest, folder_of, load_function
 from splitledger.learning.network.views import LOGITS, REGRESSION, OfAView, for_studies
@@ -56,9 +58,10 @@ def build_network(
     setting: Setting,
     chance: KeyedDraws | None = None,
     of_a_view: OfAView = LOGITS,
+    start: Start | None = None,
 ) -> SplitNetwork:
     """Returns the network with the bottom, the trunk and the head that the parties run."""
-    network = as_cut(choice, setting, chance, of_a_view)
+    network = as_cut(choice, setting, chance, of_a_view, start)
     return as_one_model(network, setting.findings) if choice.one_model else network
 
 
@@ -67,11 +70,36 @@ def as_cut(
     setting: Setting,
     chance: KeyedDraws | None = None,
     of_a_view: OfAView = LOGITS,
+    start: Start | None = None,
 ) -> SplitNetwork:
     """Returns the network with its own bottom, trunk and head, however the function gave them.
 
-    A caller that runs the head must give the `of_a_view` of the job's `BuiltNetwork`.
+    A caller that runs the head must give the `of_a_view` of the job's `BuiltNetwork`. `start`
+    takes the place of the projections that `network.cut_kib` would give.
     """
+    start = start or narrow_start(choice, setting)
+    network = narrowed(_in_three(choice, setting, chance), *start)
+    return for_studies(network, packing_of(choice), setting.findings, of_a_view)
+
+
+def narrow_start(choice: NetworkChoice, setting: Setting) -> Start:
+    """It is of the public build even for a secret one, whose codes the same trunk must read."""
+    if not choice.cut_kib:
+        return Start(Plan(), [])
+    return _narrow_start(msgspec.msgpack.encode(choice), Setting(setting.findings, setting.key[:1]))
+
+
+@functools.lru_cache(maxsize=4)
+def _narrow_start(encoded: bytes, public: Setting) -> Start:
+    choice = msgspec.msgpack.decode(encoded, type=NetworkChoice)
+    fix = "Remove `network.cut_kib` to see which part is at fault."
+    with blamed(choice, "the bottom and the trunk fail on made-up scans", fix):
+        return start_of(choice, functools.partial(_in_three, choice), public)
+
+
+def _in_three(
+    choice: NetworkChoice, setting: Setting, chance: KeyedDraws | None = None
+) -> SplitNetwork:
     network = as_defined(choice, setting, chance)
     if network.model is None:
         if choice.cut_after or choice.weights:
@@ -80,7 +108,7 @@ def as_cut(
                 "bottom, a trunk and a head."
             )
             raise fault(choice, f"{problem} Remove the keys, or return `SplitNetwork(model=...)`.")
-        return for_studies(network, packing_of(choice), setting.findings, of_a_view)
+        return network
     if choice.cut_after is None:
         raise CutError(
             "it is missing", "Name the bottom's last layer and the trunk's last layer in that key."
@@ -91,8 +119,7 @@ def as_cut(
         bottom, trunk, head = cut(network.model, tuple(network.input_shape), choice.cut_after)
     if choice.weights:
         load_weights(network.model, [bottom, trunk], folder_of(choice) / choice.weights)
-    network = dataclasses.replace(network, bottom=bottom, trunk=trunk, head=head)
-    return for_studies(network, packing_of(choice), setting.findings, of_a_view)
+    return dataclasses.replace(network, bottom=bottom, trunk=trunk, head=head)
 
 
 def as_defined(
@@ -171,10 +198,10 @@ class BuiltNetwork:
         self.choice, self.seed, self.setting = choice, seed, Setting(findings, (seed,))
         self.of_a_view = LOGITS  # as release 0.3.0 assumed, and as variables require
         if choice.views > 1 and not choice.variables and arithmetic > SECOND.arithmetic:
-            one = replace(choice, views=1)
+            one = replace(left_wide(choice), views=1)
             self.of_a_view = BuiltNetwork(one, seed, findings, arithmetic).ending.in_each_mode
         network = build_network(choice, self.setting, of_a_view=self.of_a_view)
-        self.packing = packing_of(choice)
+        self.packing, self.narrowing = packing_of(choice), narrow_start(choice, self.setting).plan
         self.input_shape = tuple(network.input_shape)  # of a whole study, as it is packed
         self.task, self.optimisers = network.task, network.optimisers
         self.augment, self.schedule = network.augment, network.schedule
@@ -266,7 +293,9 @@ class BuiltNetwork:
         """The matrices of the bottom and the trunk that were loaded, and not drawn at random."""
         if self.choice.build == STAND_IN:
             return frozenset()
-        parts = build_network(self.choice, Setting(self.setting.findings, (self.seed + 1,))).parts
+        setting = Setting(self.setting.findings, (self.seed + 1,))
+        # Projections that are left at zero take no time to fit, and do not count as loaded.
+        parts = build_network(self.choice, setting, start=Start(self.narrowing, [])).parts
         other = Part("bottom", parts["bottom"]).initial | Part("trunk", parts["trunk"]).initial
         return loaded_matrices(self.bottom.initial | self.trunk.initial, other)
 
@@ -334,6 +363,10 @@ class BuiltNetwork:
     def _choose_format(self) -> CutFormat:
         """It follows from the code, so all parties choose alike. The fingerprint shows if not."""
         asked = self.choice.cut or ("float32" if self.choice.build == STAND_IN else "sparse")
+        if self.choice.cut_kib and not self.choice.cut:
+            room = (self.choice.cut_kib << 10) - 4 * math.prod(self.feature_shape)
+            formats: list[CutFormat] = [asked, "float32", "bfloat16", "int8"]
+            asked = next(formats_within(room, self.activation_shape, *formats))
         if not asked.startswith("sparse"):
             return asked
         with blamed(self.choice, "the bottom fails in a step", "Fix its `forward`."):

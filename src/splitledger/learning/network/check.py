@@ -13,12 +13,13 @@ from typing import Any
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 from torch import Tensor, nn
 from torch.utils._pytree import tree_leaves
 
 from splitledger.config.idle_keys import refuse_idle_training
 from splitledger.config.job import Job
-from splitledger.config.network import STAND_IN, NetworkChoice
+from splitledger.config.network import STAND_IN, NetworkChoice, left_wide
 from splitledger.config.versions import SECOND
 from splitledger.learning import draws, optimisers
 from splitledger.learning.chains.routing import using_chains
@@ -83,7 +84,9 @@ def checks_of(job: Job, findings: int | None = None, node: str = "") -> list[Che
         return []  # the tests have checked it, and a node should start quickly
     _check_files(job.network)
     refuse_idle_training(job, traits_of(job, findings))
-    fewest = _last_batch(job, node)
+    # The user's code is what is tried, and projections would only hide its faults.
+    job = replace(job, network=left_wide(job.network))
+    network, fewest = network_of(job, findings), _last_batch(job, node)
     secret_bottom = functools.cache(functools.partial(network.secret_bottom, b"made up"))
     whole = functools.cache(functools.partial(as_cut, job.network, network.setting))
 
@@ -155,7 +158,7 @@ def check_last_batch(network: BuiltNetwork, hospital: str, studies: int) -> None
             skips = network.made_up_skips(part, studies)
             values = as_received(part.train(part.initial, values, skips=skips).output)
         if network.choice.cut_after:
-            whole = as_cut(network.choice, network.setting)
+            whole = as_cut(left_wide(network.choice), network.setting)
             require_agreement(whole, studies, training=True)
             if studies == 1:  # the one size that `check_network` may have left out
                 whole, sizes = as_defined(network.choice, network.setting), [network.packing.views]

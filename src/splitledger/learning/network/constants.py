@@ -22,7 +22,13 @@ from torch.utils._pytree import tree_leaves
 from splitledger.config.job import Job
 from splitledger.errors import BadInputError, is_passing
 from splitledger.learning import draws
-from splitledger.learning.network.building import as_defined, as_received, build_network, network_of
+from splitledger.learning.network.building import (
+    as_defined,
+    as_received,
+    build_network,
+    narrow_start,
+    network_of,
+)
 from splitledger.learning.network.definition import Setting
 from splitledger.learning.network.parts import Part
 from splitledger.learning.network.user_code import code_digest, own_modules
@@ -42,6 +48,7 @@ def require_same_constants(job: Job, earlier: Job, job_file: Path) -> None:
             "weights would have to pass between the hospitals and the servers. Set the key as it "
             "was in that run."
         )
+    _require_same_narrowing(job, earlier, job_file)
     others = {
         "seed": replace(job, seed=earlier.seed),
         "privacy.common_start": replace(
@@ -69,6 +76,19 @@ def require_same_constants(job: Job, earlier: Job, job_file: Path) -> None:
             f"{job_file}: `network` draws other constants, such as {kind}, than it did in "
             "`start.run`. They are in no snapshot, so the earlier weights would not fit them. Let "
             "the code and its options draw what they did in that run, and anything new after that."
+        )
+
+
+def _require_same_narrowing(job: Job, earlier: Job, job_file: Path) -> None:
+    then = replace(job.network, cut_kib=earlier.network.cut_kib, cut=earlier.network.cut)
+    if then == job.network or not (then.cut_kib or job.network.cut_kib):
+        return
+    network = network_of(job)
+    if narrow_start(then, network.setting).plan != network.narrowing:
+        key = "cut" if then.cut_kib == job.network.cut_kib else "cut_kib"
+        raise BadInputError(
+            f"{job_file}: `network.{key}` differs from that of `start.run`, so the earlier weights "
+            "would not fit the projections at the cut. Set the key as it was in that run."
         )
 
 

@@ -157,6 +157,11 @@ class Piece(nn.Module):
         drawing = (each for each in self._programs.values() if self.draws.intersection(each.nodes))
         return {layer for program in drawing for layer in program.recording.rewinding}
 
+    @property
+    def sent_shapes(self) -> tuple[tuple[int, ...], ...]:
+        """Of the tensors in its payload, for one study. A head sends none."""
+        return self._sent.shapes if self._sent else ()
+
     def tensors_in(self, payload: Tensor) -> list[Tensor]:
         """Those of which it has made this output."""
         return self._sent.unpack(payload) if self._sent else [payload]

@@ -5,6 +5,7 @@ Like `definition.py`, this imports torch only when it is used.
 
 from __future__ import annotations
 
+import dataclasses
 import json
 import os
 import pkgutil
@@ -25,6 +26,7 @@ OFFSETS = "offsets"  # the tensor with one number for each output, which is adde
 EXPORTED_OFFSETS = "splitledger.offsets"  # its name among a model's own tensors
 TASK = "task"  # the name of the last layer, which turns logits into predictions
 GIVES_LOGITS, IN_TURN = "gives_logits", "group_norms_in_turn"  # keys of `about.json`
+NARROWING = "narrowing"  # likewise
 
 
 def load_model(path: str | os.PathLike[str], build: str | Callable[..., SplitNetwork]) -> nn.Module:
@@ -76,13 +78,15 @@ def restored(
     setting = Setting(len(about["findings"]), (about["seed"],))
     with KeyedDraws("initial weights", *setting.key):
         network = build(setting, **about["options"])
+    if NARROWING in about:
+        network = _narrowed_as_in(about, network)
     packing = msgspec.convert(about.get("packing", {}), Packing)
     of_a_view = msgspec.convert(about["view_gives"], OfAView) if "view_gives" in about else LOGITS
     start_in_training(network := for_studies(network, packing, setting.findings, of_a_view))
     tensors = dict(tensors)
     offsets = tensors.pop(EXPORTED_OFFSETS, None)
     outputs = msgspec.convert(about.get("head_gives", {}), Outputs)
-    if network.model is not None:
+    if network.model is not None and NARROWING not in about:
         network.model.load_state_dict(tensors)
         return joined(network, outputs, offsets, about.get(IN_TURN, ()))
     parts = nn.ModuleDict(network.parts)
@@ -93,6 +97,17 @@ def restored(
         )
     fill(parts, tensors)
     return joined(network, outputs, offsets, about.get(IN_TURN, ()))
+
+
+def _narrowed_as_in(about: Mapping[str, Any], network: SplitNetwork) -> SplitNetwork:
+    from splitledger.learning.network.cutting import cut
+    from splitledger.learning.network.projections import Plan, narrowed
+
+    if network.model is not None:
+        start_in_training(network)
+        bottom, trunk, head = cut(network.model, tuple(network.input_shape), about["cut_after"])
+        network = dataclasses.replace(network, bottom=bottom, trunk=trunk, head=head)
+    return narrowed(network, msgspec.convert(about[NARROWING], Plan))
 
 
 def start_in_training(network: SplitNetwork) -> None:

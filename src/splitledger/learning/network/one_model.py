@@ -17,6 +17,7 @@ from torch.nn.modules.batchnorm import _NormBase
 
 from splitledger.learning.network.cutting import Crossing, Piece
 from splitledger.learning.network.definition import SplitNetwork
+from splitledger.learning.network.projections import Narrowed
 from splitledger.learning.network.torch_draws import KeyedDraws
 from splitledger.learning.network.views import ViewsBottom
 
@@ -31,7 +32,7 @@ def as_one_model(network: SplitNetwork, findings: int) -> SplitNetwork:
     bottom, trunk, head = network.parts.values()
     bottom.requires_grad_(False)
     crossing = None
-    if isinstance(bottom, Piece | ViewsBottom) and bottom.has_skips:
+    if isinstance(bottom, Piece | Narrowed | ViewsBottom) and bottom.has_skips:
         bottom = WithSkips(bottom, network.input_shape)
         crossing = bottom.crossing
     outputs = network.task.logit_shape(findings, tuple(network.input_shape))[0]
@@ -46,7 +47,9 @@ def as_one_model(network: SplitNetwork, findings: int) -> SplitNetwork:
 class WithSkips(nn.Module):
     """A bottom whose activations and skips make one payload."""
 
-    def __init__(self, bottom: Piece | ViewsBottom, input_shape: tuple[int, ...]) -> None:
+    def __init__(
+        self, bottom: Piece | Narrowed | ViewsBottom, input_shape: tuple[int, ...]
+    ) -> None:
         super().__init__()
         self.bottom = bottom
         with torch.no_grad(), KeyedDraws("skips"):
@@ -56,7 +59,7 @@ class WithSkips(nn.Module):
 
     def tensors_in(self, payload: Tensor) -> list[Tensor]:
         """Returns the tensors of which it has made this output."""
-        assert isinstance(self.bottom, Piece), "the attacks on scans refuse several views"
+        assert not isinstance(self.bottom, ViewsBottom), "the attacks on scans refuse views"
         activations, *skips = self.crossing.unpack(payload)
         return [*self.bottom.tensors_in(activations), *skips]
 

@@ -6,6 +6,7 @@ same function, so they know whatever comes out the same with and without a secre
 
 from splitledger.learning.network.building import BuiltNetwork
 from splitledger.learning.network.pretrained import loaded_matrices
+from splitledger.learning.network.projections import is_projection
 
 _STUDIES = 4
 
@@ -14,13 +15,14 @@ def is_bottom_known(network: BuiltNetwork) -> bool:
     """Returns whether the servers know the matrix of any layer, or about what the bottom gives.
 
     A single row or column, such as a table of positions or each channel's mean, is no layer's
-    matrix. Nor is a buffer, such as a fixed blur. Those count only through the bottom's output.
+    matrix. Nor is a buffer, such as a fixed blur, or a narrow cut's projection. Those
+    count only through the bottom's output.
     """
     common, secret = network.bottom, network.secret_bottom(b"made up")
     matrices = {
         name: weight
         for name, weight in common.initial.items()
-        if weight.dim() > 1 and 1 < len(weight) < weight.numel()
+        if weight.dim() > 1 and 1 < len(weight) < weight.numel() and not is_projection(name)
     }
     if loaded_matrices(matrices, secret.initial):
         return True

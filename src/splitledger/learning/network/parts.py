@@ -43,6 +43,7 @@ from splitledger.learning.chains.tiles import FirstLayer
 from splitledger.learning.network.cutting import Piece, keeping_autocast
 from splitledger.learning.network.definition import PartName
 from splitledger.learning.network.isolation import alone
+from splitledger.learning.network.projections import Narrowed
 from splitledger.learning.network.torch_draws import LateKey, NoDraws, draws_of
 from splitledger.learning.network.views import ViewsBottom
 from splitledger.learning.norms import mending_norms
@@ -92,7 +93,7 @@ class Part:
             self.momenta = {}
         self.initial = {each: weight.detach() for each, weight in weights.items()}
         self.weights_bytes = sum(weight.nbytes for weight in self.initial.values())
-        self.has_skips = isinstance(module, Piece | ViewsBottom) and module.has_skips
+        self.has_skips = isinstance(module, Piece | Narrowed | ViewsBottom) and module.has_skips
         self.keys_draws = self.copies_input = True  # unless it trusts its trial
         self.takes_channels_last = True  # until a pass has shown otherwise
         for place, layer in module.named_modules(prefix=name):
