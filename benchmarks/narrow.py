@@ -108,7 +108,7 @@ def _in_fewer_bits(bits: int) -> Any:
     pack, levels = wire._Int8.pack, 2 ** (bits - 1) - 1
 
     def rounded(self: Any, tensor: Tensor, with_zeros: bool = False) -> memoryview:
-        rows = tensor.detach().movedim(1, -1).reshape(len(tensor), self._rows, -1)
+        rows = tensor.detach().movedim(1, -1).reshape(len(tensor), self.scale_bytes // 4, -1)
         step = rows.abs().amax(2, keepdim=True).clamp(min=1e-30) / levels
         coarse = ((rows / step).round() * step).view(tensor.movedim(1, -1).shape)
         return pack(self, coarse.movedim(-1, 1))

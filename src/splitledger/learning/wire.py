@@ -10,6 +10,7 @@ which is a secret choice of several studies, leaves them out: see `has_zeros_sen
 """
 
 import math
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -25,6 +26,8 @@ from splitledger.learning.tensors import flat_tensor, from_wire, is_missing, to_
 from splitledger.protocol.models import Buffer, Cut
 
 Bitmaps = list[NDArray[np.uint8]]  # one for each study
+
+_CACHED_VALUES = 1 << 17
 
 
 class Wire:
@@ -90,39 +93,57 @@ class _Bfloat16(Wire):
 class _Int8(Wire):
     """A float32 scale for each row of each study's maps, and then a byte for each value.
 
-    A gradient is uneven over the scan, and one scale for all of it is half as wrong again.
+    A gradient is uneven over the scan, and one scale for all of it is half as wrong again. Where a
+    study has several tensors, each has a scale of its own, or one of large values would round the
+    others to zero.
     """
 
     value_bytes = 1
 
-    @property
-    def scale_bytes(self) -> int:
-        return 4 * self._rows
+    def __init__(self, study_shape: tuple[int, ...], lengths: Sequence[int] = ()) -> None:
+        values, rows = math.prod(study_shape), study_shape[1] if len(study_shape) > 2 else 1
+        assert sum(lengths) == values or not lengths
+        # How many rows follow each other, and how long they are.
+        self._runs = [(1, each) for each in lengths] or [(rows, values // rows)]
+        super().__init__(study_shape)
 
     @property
-    def _rows(self) -> int:
-        return self._shape[1] if len(self._shape) > 2 else 1
+    def scale_bytes(self) -> int:
+        return 4 * sum(rows for rows, _ in self._runs)
 
     def pack(self, tensor: Tensor, with_zeros: bool = False) -> memoryview:
         packed = torch.empty(len(tensor) * self.study_bytes, dtype=torch.int8)
-        # A study at a time stays in the cache, and needs no second copy of the batch.
-        for study, scales, levels in zip(tensor.detach(), *self._fields(packed), strict=True):
-            rows = study.movedim(0, -1).reshape(self._rows, -1)
-            scales.copy_(rows.abs().amax(1, keepdim=True).clamp_(min=1e-30) / 127)
-            levels.copy_((rows / scales).round_())
+        # A few studies at a time stay in the cache, and need no second copy of the batch.
+        step = max(1, _CACHED_VALUES // self._values)
+        pieces = (each.split(step) for each in (tensor.detach(), *self._fields(packed)))  # type: ignore[no-untyped-call]
+        for studies, *fields in zip(*pieces, strict=True):
+            for rows, scales, levels in self._by_run(studies.movedim(1, -1).flatten(1), *fields):
+                scales.copy_(rows.abs().amax(2, keepdim=True).clamp_(min=1e-30) / 127)
+                levels.copy_((rows / scales).round_())
         if is_missing(tensor):  # no level has a sign
             self._fields(packed)[0].fill_(MISSING)
         return packed.numpy().data.cast("B")
 
     def unpack(self, buffer: Buffer) -> Tensor:
-        scales, levels = self._fields(flat_tensor(buffer, torch.int8))
-        return from_wire(levels.float().mul_(scales).numpy().data, self._shape)
+        fields = self._fields(flat_tensor(buffer, torch.int8))
+        for rows, scales, _ in self._by_run(values := fields[1].float(), *fields):
+            rows.mul_(scales)
+        return from_wire(values.numpy().data, self._shape)
 
     def _fields(self, packed: Tensor) -> tuple[Tensor, Tensor]:
+        """The scales and the levels, a row for each study."""
         studies = len(packed) // self.study_bytes
         scales, levels = packed.tensor_split([self.scale_bytes * studies])
-        rows = (studies, self._rows, -1)
-        return scales.view(torch.float32).view(rows), levels.view(rows)
+        return scales.view(torch.float32).view(studies, -1), levels.view(studies, -1)
+
+    def _by_run(self, values: Tensor, scales: Tensor, levels: Tensor) -> Iterator[list[Tensor]]:
+        """Yields views of all three, as studies × rows × what a row has."""
+        first_row = first = 0
+        for rows, length in self._runs:
+            own = slice(first, first := first + rows * length)
+            own_scales = scales[:, first_row : (first_row := first_row + rows)]
+            given = values[:, own], own_scales, levels[:, own]
+            yield [torch.unflatten(each, 1, (rows, -1)) for each in given]
 
 
 class _Sparse(Wire):
@@ -206,6 +227,10 @@ def has_zeros_sent(job: Job, hospital: str, studies: int) -> bool:
     return studies < max(FEWEST_WITHOUT_ZEROS, job.batch_studies(hospital, 0))
 
 
-def wire_of(cut: CutFormat, study_shape: tuple[int, ...]) -> Wire:
-    rounding = {"bfloat16": _Bfloat16, "int8": _Int8}.get(cut.removeprefix("sparse-"), Wire)
-    return _Sparse(rounding(study_shape)) if cut.startswith("sparse") else rounding(study_shape)
+def wire_of(cut: CutFormat, study_shape: tuple[int, ...], lengths: Sequence[int] = ()) -> Wire:
+    """If a study has several tensors, `lengths` counts the values of each, in the wire's order."""
+    if cut.endswith("int8"):
+        whole: Wire = _Int8(study_shape, lengths)
+    else:
+        whole = _Bfloat16(study_shape) if cut.endswith("bfloat16") else Wire(study_shape)
+    return _Sparse(whole) if cut.startswith("sparse") else whole

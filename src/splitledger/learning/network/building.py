@@ -21,7 +21,7 @@ from torch import Tensor, nn
 
 from splitledger.config.job import Job
 from splitledger.config.network import STAND_IN, CutFormat, NetworkChoice, left_wide
-from splitledger.config.versions import FIRST, SECOND
+from splitledger.config.versions import FIRST, SECOND, THIRD
 from splitledger.errors import BadInputError, is_passing
 from splitledger.learning import draws
 from splitledger.learning.chains.layers import kernel
@@ -35,6 +35,7 @@ from splitledger.learning.network.narrowing import Start, formats_within, start_
 from splitledger.learning.network.one_model import OF_THE_HEAD, as_one_model
 from splitledger.learning.network.own_files import watched
 from splitledger.learning.network.parts import Part, Skips
+from splitledger.learning.network.payloads import Payload, payload_from
 from splitledger.learning.network.pretrained import load_weights, loaded_matrices
 from splitledger.learning.network.projections import Plan, narrowed
 from splitledger.learning.network.torch_draws import KeyedDraws
@@ -245,8 +246,12 @@ class BuiltNetwork:
         self.label_shape = self.task.label_shape(self.findings, self.input_shape)
         self.activation_shape = tuple(activations.shape[1:])
         self.feature_shape = tuple(features.shape[1:])
-        self.cut_format = self._choose_format()
-        self.wire = wire_of(self.cut_format, self.activation_shape)
+        payload = Payload(self.activation_shape)  # until release 0.4.0, its tensors shared a scale
+        if arithmetic > THIRD.arithmetic:
+            payload = payload_from(choice, network.parts["bottom"], self.activation_shape)
+            assert payload.study_shape == self.activation_shape
+        self.cut_format = self._choose_format(payload)
+        self.wire = wire_of(self.cut_format, *payload)
         # A late pass reads its activations again, and PyTorch guards only those with a gradient.
         self.trunk.copies_input |= choice.one_model and not self.wire.copied_bytes
         feature_bytes, has_gradient = 4 * math.prod(self.feature_shape), not choice.one_model
@@ -360,13 +365,13 @@ class BuiltNetwork:
             fix = "Compute the logits without `detach()` or `torch.no_grad()`."
             raise fault(self.choice, f"no gradient reaches any weight. {fix}")
 
-    def _choose_format(self) -> CutFormat:
+    def _choose_format(self, payload: Payload) -> CutFormat:
         """It follows from the code, so all parties choose alike. The fingerprint shows if not."""
         asked = self.choice.cut or ("float32" if self.choice.build == STAND_IN else "sparse")
         if self.choice.cut_kib and not self.choice.cut:
             room = (self.choice.cut_kib << 10) - 4 * math.prod(self.feature_shape)
             formats: list[CutFormat] = [asked, "float32", "bfloat16", "int8"]
-            asked = next(formats_within(room, self.activation_shape, *formats))
+            asked = next(formats_within(room, payload, *formats))
         if not asked.startswith("sparse"):
             return asked
         with blamed(self.choice, "the bottom fails in a step", "Fix its `forward`."):

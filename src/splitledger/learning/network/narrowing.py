@@ -2,8 +2,8 @@
 
 The key bounds all that a study sends in one direction: its activations, and the gradient of the
 trunk's features. As much comes back. Activations that fit in bfloat16 are left whole. Otherwise
-they become codes in int8, even if all their values would fit, as a projection also gives them a
-common scale. Features are narrowed only if they would take over half of the bytes.
+they become codes in int8, even if all their values would fit, as a projection also evens out their
+channels. Features are narrowed only if they would take over half of the bytes.
 
 The plan follows from shapes alone, so another seed or a hospital's secret gives the same layers.
 """
@@ -25,9 +25,9 @@ from splitledger.learning.network.bases import fitted, made_up_pictures
 from splitledger.learning.network.cutting import Piece
 from splitledger.learning.network.definition import PartName, Setting, SplitNetwork
 from splitledger.learning.network.parts import Part, PartPass
+from splitledger.learning.network.payloads import Payload, payload_of
 from splitledger.learning.network.pretrained import loaded_matrices
 from splitledger.learning.network.projections import Basis, Patches, Plan, Shape, crossing_of
-from splitledger.learning.packing import packing_of
 from splitledger.learning.wire import wire_of
 
 _ARITHMETIC = THIRD.arithmetic + 1  # the first with this key. A later one must fit the same bits.
@@ -74,8 +74,8 @@ def start_of(choice: NetworkChoice, build: Callable[[Setting], SplitNetwork], of
     return Start(plan, passes.bases(plan, lambda: build(Setting(findings, (*of.key, b"another")))))
 
 
-def formats_within(size_bytes: int, shape: Shape, *formats: CutFormat) -> Iterator[CutFormat]:
-    return (each for each in formats if wire_of(each, shape).study_bytes <= size_bytes)
+def formats_within(size_bytes: int, payload: Payload, *formats: CutFormat) -> Iterator[CutFormat]:
+    return (each for each in formats if wire_of(each, *payload).study_bytes <= size_bytes)
 
 
 def _planned(choice: NetworkChoice, whole: _Whole, kib: int) -> Plan | None:
@@ -84,11 +84,8 @@ def _planned(choice: NetworkChoice, whole: _Whole, kib: int) -> Plan | None:
     up, room = [*activations, *skips], (kib << 10) - whole.output_bytes
 
     def up_bytes(shapes: list[Shape], are_codes: bool) -> int:
-        shape = crossing_of(shapes).study_shape
-        if not packing_of(choice).is_plain:  # with one model, each view's flag crosses too
-            flat = (choice.views * (math.prod(shape) + 1),)
-            shape = flat if choice.one_model else (choice.views, *shape)
-        return wire_of(choice.cut or ("int8" if are_codes else "bfloat16"), shape).study_bytes
+        payload = payload_of(choice, shapes[: len(activations)], shapes[len(activations) :])
+        return wire_of(choice.cut or ("int8" if are_codes else "bfloat16"), *payload).study_bytes
 
     def down_bytes(shapes: list[Shape], _: bool) -> int:
         return 4 * choice.views * sum(map(math.prod, shapes))

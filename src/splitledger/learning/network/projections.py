@@ -203,11 +203,15 @@ class Narrowed(nn.Module):
             if layers:
                 self.cut_kib[name] = _Crossed(layers)
 
-    def tensors_in(self, payload: Tensor) -> list[Tensor]:
-        """The codes of which a bottom has made this output."""
+    @property
+    def sent_shapes(self) -> Sequence[Shape]:
         sent = self.cut_kib["sent"]
         assert isinstance(sent, _Crossed)
-        return sent.codes.unpack(payload)
+        return sent.codes.shapes
+
+    def tensors_in(self, payload: Tensor) -> list[Tensor]:
+        """The codes of which a bottom has made this output."""
+        return crossing_of(self.sent_shapes).unpack(payload)
 
     def forward(self, given: Tensor, *skips: Tensor) -> Any:
         if "received" in self.cut_kib:
