@@ -15,6 +15,7 @@ import torch
 from torch import Tensor, nn
 from torch.nn import functional
 
+from splitledger.learning.chains.sequences import BottomRun
 from splitledger.learning.network.cutting import Crossing, InParts, Piece
 from splitledger.learning.network.definition import SplitNetwork
 from splitledger.learning.network.recording import tensors_in
@@ -138,6 +139,7 @@ class Narrowing(_Projection):
             self._start(basis.narrowing, basis.mean_code, basis.unit)
 
     def forward(self, tensor: Tensor) -> Tensor:
+        """Codes are channels last only if their maps are, which spares a copy in each direction."""
         patches, matrix = self.patches, self.matrix / self.unit
         if patches.are_maps:
             convolve = functional.conv2d if len(patches.places) == 2 else functional.conv3d
@@ -146,7 +148,8 @@ class Narrowing(_Projection):
         else:
             rows = functional.linear(patches.rows_of(tensor.float()), matrix)
             codes = (rows - self.mean.view(-1, patches.kept)).transpose(1, 2)
-        return codes.float().contiguous()
+        is_kept = patches.are_maps and not tensor.is_contiguous()
+        return codes.float() if is_kept else codes.float().contiguous()
 
 
 class Widening(_Projection):
@@ -216,7 +219,10 @@ class Narrowed(nn.Module):
     def forward(self, given: Tensor, *skips: Tensor) -> Any:
         if "received" in self.cut_kib:
             given = self.cut_kib["received"](given)
-        output = self.wide(given, *self._projected(skips))
+        if "received" in self.cut_kib or skips or "sent" not in self.cut_kib:
+            output = self.wide(given, *self._projected(skips))
+        else:  # which joins a first convolution and its ReLU, as if there were no projection
+            output = BottomRun()(self.wide, given)
         output, *own_skips = tensors_in(output) if self.has_skips else [output]
         if "sent" in self.cut_kib:
             output = self.cut_kib["sent"](output)
