@@ -9,6 +9,7 @@ from torch import nn
 from splitledger.config.job import Job
 from splitledger.learning.chains.routing import using_chains
 from splitledger.learning.hospital import BottomAndHead
+from splitledger.learning.norms import mending_norms
 from splitledger.learning.trunk import Trunk
 
 LEARNING_RATES = {"bottom": 0.002, "trunk": 0.001, "head": 0.003}
@@ -41,9 +42,12 @@ def weights_in(*states):
     return {name: t for name, t in tensors.items() if not name.startswith("optimiser.")}
 
 
-def train_unsplit(job: Job, hospital: BottomAndHead, with_chains: bool = True):
-    """Returns the final weights. Only the first weights, the batches and the kernels are ours."""
-    model = _network()
+def train_unsplit(job: Job, hospital: BottomAndHead, kind: torch.dtype = torch.float32):
+    """Returns the final weights. Only the first weights, the batches and the kernels are ours.
+
+    In float64, the kernels too are PyTorch's.
+    """
+    model = _network().to(kind)
     model.load_state_dict(weights_in(hospital.initial_state(), Trunk(job).initial_state()))
     groups = [
         {"params": getattr(model, part).parameters(), "lr": learning_rate}
@@ -52,9 +56,9 @@ def train_unsplit(job: Job, hospital: BottomAndHead, with_chains: bool = True):
     adam = job.training.optimiser == "adam"
     optimiser = torch.optim.Adam(groups) if adam else torch.optim.SGD(groups, momentum=0.9)
     for batch in range(job.total_steps):
-        scans, labels = map(torch.tensor, hospital.read(batch))
+        scans, labels = (torch.tensor(each, dtype=kind) for each in hospital.read(batch))
         optimiser.zero_grad()
-        with using_chains(with_chains):
+        with using_chains(), mending_norms():
             logits = model(scans.unsqueeze(1).to(memory_format=torch.channels_last))
             nn.BCEWithLogitsLoss()(logits, labels).backward()
         optimiser.step()

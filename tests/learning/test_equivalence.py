@@ -48,8 +48,8 @@ def test_the_parts_train_as_the_unsplit_network_does(tmp_path, optimiser) -> Non
 
     ours = weights_in(private, shared)
     assert_same_bits(ours, train_unsplit(job, hospital), initial)
-    for name, with_onednn in train_unsplit(job, hospital, with_chains=False).items():
-        assert (ours[name] - with_onednn).norm() < 0.01 * (with_onednn - initial[name]).norm()
+    for name, exact in train_unsplit(job, hospital, torch.float64).items():
+        assert (ours[name] - exact).norm() < 0.01 * (exact - initial[name]).norm()
 
 
 @pytest.mark.parametrize(

@@ -8,6 +8,10 @@ the CPU have two faults:
 - A sum takes one value after another in float32. Over n values of a constant background, it is off
   by about n × 1e-8, which is 10% for a large volume. So a long sum is made in pairs instead.
 
+The functions here do that with PyTorch's operations. From arithmetic 4 on, `chains/normalising.py`
+takes over for all dense maps of float32 or bfloat16, and is several times quicker. For an earlier
+job, it takes over only where it has the same bits.
+
 As in `chains/routing.py`, the kernels are replaced beneath autograd, and each thread says for
 itself when that applies. journal/norms.md has the measurements.
 """
@@ -22,27 +26,51 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from splitledger.config.versions import NEWEST, SECOND, THIRD
+from splitledger.learning.chains import normalising
+
+_COLUMNS_AT_ONCE = 64  # PyTorch adds these in the compiled order, and any left over in another
 _LONGEST_SUM = 1 << 14  # that is left to PyTorch. Changing it changes what a log replays to.
 
 
 class _Thread(threading.local):
-    mends_norms = False
+    arithmetic = 0
 
 
 _this_thread = _Thread()
 
 
 @contextlib.contextmanager
-def mending_norms(is_wanted: bool = True) -> Iterator[None]:
-    before, _this_thread.mends_norms = _this_thread.mends_norms, is_wanted
+def mending_norms(arithmetic: int = NEWEST.arithmetic) -> Iterator[None]:
+    before, _this_thread.arithmetic = _this_thread.arithmetic, arithmetic
     try:
         yield
     finally:
-        _this_thread.mends_norms = before
+        _this_thread.arithmetic = before
+
+
+def compiles(inputs: Tensor, *vectors: Tensor | None) -> bool:
+    """Whether this thread gives a norm of these maps, with these weights, to the compiled code."""
+    return _this_thread.arithmetic > THIRD.arithmetic and _is_covered(inputs, *vectors)
+
+
+def _is_covered(inputs: Tensor, *vectors: Tensor | None) -> bool:
+    return not _is_plain(inputs) and normalising.is_covered(inputs, *vectors)
+
+
+def _keeps_bits(inputs: Tensor, *vectors: Tensor | None) -> bool:
+    """Whether the compiled code would give what `_batch_norm` and its backward pass do."""
+    channels = inputs.shape[1]
+    is_in_order = channels % _COLUMNS_AT_ONCE == 0 and torch.get_num_threads() == 1
+    return is_in_order and _has_long_sums(inputs, channels) and _is_covered(inputs, *vectors)
 
 
 def _batch_norm(pytorchs: Any, inputs: Tensor, *given: Any) -> Any:
     weight, bias, running_mean, running_var, is_training, momentum, eps = given
+    if is_training and (compiles(inputs, *given[:4]) or _keeps_bits(inputs, *given[:4])):
+        output, statistics = normalising.forward(inputs, weight, bias, None, eps)
+        normalising.blend(running_mean, running_var, statistics, momentum, inputs)
+        return output, torch.from_numpy(statistics[0, 0]), torch.from_numpy(statistics[1, 0])
     if not (is_training and _has_long_sums(inputs, inputs.shape[1])):
         return pytorchs(inputs, *given)
     rows = _rows(inputs)
@@ -59,7 +87,14 @@ def _batch_norm(pytorchs: Any, inputs: Tensor, *given: Any) -> Any:
 
 
 def _batch_norm_backward(pytorchs: Any, gradient: Tensor, inputs: Tensor, *given: Any) -> Any:
-    weight, _, _, mean, scale, is_training, _, wanted = given
+    weight, running_mean, running_var, mean, scale, is_training, eps, wanted = given
+    vectors = (mean, scale) if is_training else (running_mean, running_var)
+    is_alike = is_training and gradient.dtype == inputs.dtype and _is_covered(gradient)
+    if compiles(inputs, weight, *vectors) or (is_alike and _keeps_bits(inputs, weight, *vectors)):
+        statistics = normalising.statistics_of(*vectors, 1, None if is_training else eps)
+        return normalising.backward(
+            gradient, inputs, weight, None, statistics, wanted, is_fixed=not is_training
+        )
     if not _has_long_sums(inputs, inputs.shape[1]):
         return pytorchs(*_alike(gradient, inputs), *given)
     if not is_training:
@@ -73,7 +108,10 @@ def _batch_norm_backward(pytorchs: Any, gradient: Tensor, inputs: Tensor, *given
 
 
 def _group_norm(pytorchs: Any, inputs: Tensor, *given: Any) -> Any:
-    *_, groups, _ = given
+    weight, bias, *_, groups, eps = given
+    if compiles(inputs, weight, bias):
+        output, statistics = normalising.forward(inputs, weight, bias, groups, eps)
+        return output, torch.from_numpy(statistics[0]), torch.from_numpy(statistics[1])
     if not _has_long_sums(inputs, len(inputs) * groups):
         return pytorchs(inputs, *given)
     output, *statistics = pytorchs(_plain(inputs), *given)
@@ -81,7 +119,10 @@ def _group_norm(pytorchs: Any, inputs: Tensor, *given: Any) -> Any:
 
 
 def _group_norm_backward(pytorchs: Any, gradient: Tensor, inputs: Tensor, *given: Any) -> Any:
-    *_, groups, _ = given
+    mean, scale, weight, *_, groups, wanted = given
+    if compiles(inputs, weight, mean, scale):
+        statistics = normalising.statistics_of(mean, scale, len(inputs))
+        return normalising.backward(gradient, inputs, weight, None, statistics, wanted)
     if _has_long_sums(inputs, len(inputs) * groups):
         inputs = _plain(inputs)
     return pytorchs(*_alike(gradient, inputs), *given)
@@ -89,8 +130,12 @@ def _group_norm_backward(pytorchs: Any, gradient: Tensor, inputs: Tensor, *given
 
 def _has_long_sums(maps: Tensor, sums: int) -> bool:
     """Whether PyTorch would add up too many values in turn, if it makes so many `sums` of them."""
-    is_plain = maps.is_contiguous() and (maps.dim() < 3 or maps.stride(1) > 1)
-    return not is_plain and maps.dtype != torch.float64 and maps.numel() > sums * _LONGEST_SUM
+    is_long = maps.dtype != torch.float64 and maps.numel() > sums * _LONGEST_SUM
+    return is_long and not _is_plain(maps)
+
+
+def _is_plain(maps: Tensor) -> bool:
+    return maps.is_contiguous() and (maps.dim() < 3 or maps.stride(1) > 1)
 
 
 def _alike(gradient: Tensor, inputs: Tensor) -> tuple[Tensor, Tensor]:
@@ -128,7 +173,7 @@ def _products(left: Tensor, right: Tensor) -> Tensor:
 
 def _if_mending(own: Any, pytorchs: Any, keys: Any, *given: Any) -> Any:
     call = functools.partial(pytorchs.call_boxed, keys)
-    if not _this_thread.mends_norms or given[0].dim() < 2:
+    if _this_thread.arithmetic <= SECOND.arithmetic or given[0].dim() < 2:
         return call(*given)
     return own(call, *given)
 

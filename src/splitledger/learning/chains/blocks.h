@@ -1,5 +1,5 @@
 /* The innermost loops. kernel.c includes this file once for each kind of vector, after defining
- * NAMED, TARGET, LANES, ROWS, SPREAD and FUSED.
+ * NAMED, TARGET, LANES, ROWS, SPREAD, WIDENED and FUSED.
  *
  * A vector's lanes are neighbouring results, and are never added to each other. So neither LANES
  * nor ROWS can change a bit of any result. */
@@ -146,8 +146,10 @@ TARGET static void NAMED(gather_lines)(float *panels, const float *source, const
     }
 }
 
+#include "sweeps.h"
+
 static const Path NAMED(path) = {2 * LANES, ROWS, NAMED(whole_chains), NAMED(continue_chains),
-                                 NAMED(gather_lines)};
+                                 NAMED(gather_lines), NAMED(sweep), NAMED(carry)};
 
 #undef Vector
 #undef ZEROED
@@ -159,4 +161,5 @@ static const Path NAMED(path) = {2 * LANES, ROWS, NAMED(whole_chains), NAMED(con
 #undef LANES
 #undef ROWS
 #undef SPREAD
+#undef WIDENED
 #undef FUSED

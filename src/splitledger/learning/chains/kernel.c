@@ -51,11 +51,24 @@ typedef struct {
     bool rectifies;
 } Block;
 
+/* Some columns of a norm's matrix. Each line has a value for each column, and fills its vectors. */
+typedef struct {
+    const void *inputs, *pulled;
+    void *made;
+    Index step, columns, rows_at_once;
+    bool is_narrow, rectifies;              /* it is narrow if the maps are bfloat16 */
+    float *mean, *gain, *shift;             /* the lines that give the output */
+    float *slope, *pull, *offset, *outer;   /* those that give the inputs' gradient */
+    float *sums, *products;                 /* those that a sweep adds to */
+} Strip;
+typedef enum { VALUES, SQUARES, PULLS, OUTPUTS, GRADIENTS } Sweep;
+
 typedef struct {
     Index width, rows; /* of the largest block */
     void (*whole_chains)(Block *), (*continue_chains)(Block *);
     void (*gather_lines)(float *, const float *, const float *, const Index *, Index, Index,
                          float *);
+    void (*sweep)(Sweep, const Strip *, Index, Index), (*carry)(float *, float *, Index);
 } Path;
 
 #define NAMED(name) name##_plain
@@ -63,6 +76,7 @@ typedef struct {
 #define LANES 4
 #define ROWS 4
 #define SPREAD(x) ((Vector){x, x, x, x})
+#define WIDENED(halves) __builtin_convertvector(halves, NAMED(Words))
 #define LANE(i, a, b, c) __builtin_fmaf(a[i], b[i], c[i])
 #define FUSED(...)                                                                                 \
     ((Vector){LANE(0, __VA_ARGS__), LANE(1, __VA_ARGS__), LANE(2, __VA_ARGS__),                    \
@@ -77,6 +91,7 @@ typedef struct {
 #define LANES 8
 #define ROWS 6
 #define SPREAD _mm256_set1_ps
+#define WIDENED(halves) ((NAMED(Words))_mm256_cvtepu16_epi32((__m128i)halves))
 #define FUSED _mm256_fmadd_ps
 #include "blocks.h"
 
@@ -85,11 +100,14 @@ typedef struct {
 #define LANES 16
 #define ROWS 8
 #define SPREAD _mm512_set1_ps
+#define WIDENED(halves) ((NAMED(Words))_mm512_cvtepu16_epi32((__m256i)halves))
 #define FUSED _mm512_fmadd_ps
 #include "blocks.h"
 #endif
 
 #include "passes.h"
+
+#include "norms.h"
 #include "zeros.h"
 
 /* Returns the quickest path of this processor whose vectors have at most so many lanes. */
@@ -299,6 +317,69 @@ static PyObject *call_transpose(PyObject *module, PyObject *arguments) {
     return is_done ? Py_NewRef(Py_None) : NULL;
 }
 
+enum { INPUTS, PULLED, MADE, GAINS, SHIFTS, STATISTICS, GRADIENTS_OF_BOTH, NORM_ARRAYS };
+
+static bool read_norm(const Py_buffer *views, Norm *norm) {
+    const Py_buffer *inputs = &views[INPUTS], *statistics = &views[STATISTICS];
+    if (!require(inputs->buf && inputs->len > 0 && inputs->len <= LARGEST_BYTES && inputs->ndim &&
+                     (inputs->itemsize == 4 || (inputs->itemsize == 2 && !norm->rectifies)) &&
+                     statistics->len > 0 && statistics->ndim == 3 && statistics->shape[0] == 3,
+                 "the maps or the statistics are not those of a norm"))
+        return false;
+    Index channels = inputs->shape[inputs->ndim - 1], matrices = statistics->shape[1];
+    Index groups = statistics->shape[2], pixels = inputs->len / inputs->itemsize / channels;
+    bool fits = channels % groups == 0 && pixels % matrices == 0 && channels <= LARGEST_SIZE;
+    Index sizes[] = {inputs->len,  inputs->len,           inputs->len,           4 * channels,
+                     4 * channels, 12 * matrices * groups, 8 * matrices * channels};
+    for (int i = 0; i < NORM_ARRAYS; i++)
+        fits &= !views[i].buf || (views[i].len == sizes[i] &&
+                                  views[i].itemsize == (i <= MADE ? inputs->itemsize : 4) &&
+                                  (uintptr_t)views[i].buf % views[i].itemsize == 0);
+    if (!require(fits && views[views[PULLED].buf ? GRADIENTS_OF_BOTH : MADE].buf,
+                 "the norm's arrays do not agree"))
+        return false;
+    norm->inputs = inputs->buf, norm->pulled = views[PULLED].buf, norm->made = views[MADE].buf;
+    norm->weight = views[GAINS].buf, norm->bias = views[SHIFTS].buf;
+    norm->mean = statistics->buf, norm->scale = norm->mean + matrices * groups;
+    norm->variance = norm->scale + matrices * groups;
+    if ((norm->of_weight = views[GRADIENTS_OF_BOTH].buf))
+        norm->of_bias = norm->of_weight + matrices * channels;
+    norm->matrices = matrices, norm->rows = pixels / matrices, norm->channels = channels;
+    norm->group = channels / groups, norm->value_bytes = inputs->itemsize;
+    return true;
+}
+
+/* Takes (inputs, pulled, made, weight, bias, statistics, gradients, epsilon, rectifies, is_fixed,
+ * threads). The maps are contiguous, with their channels last. `statistics` has the mean, the scale
+ * and the variance of each matrix and group. Without `pulled`, it writes those and the output. With
+ * it, it writes the inputs' gradient, and each matrix's `gradients` of the weight and the bias. */
+static PyObject *call_normalise(PyObject *module, PyObject *arguments) {
+    PyObject *arrays[NORM_ARRAYS];
+    int rectifies, is_fixed, threads;
+    float epsilon;
+    if (!PyArg_ParseTuple(arguments, "OOOOOOOfppi", &arrays[0], &arrays[1], &arrays[2], &arrays[3],
+                          &arrays[4], &arrays[5], &arrays[6], &epsilon, &rectifies, &is_fixed,
+                          &threads))
+        return NULL;
+    Norm norm = {chosen_path, .epsilon = epsilon, .rectifies = rectifies, .is_fixed = is_fixed};
+    Py_buffer views[NORM_ARRAYS] = {0};
+    bool is_done = true;
+    for (int i = 0; is_done && i < NORM_ARRAYS; i++) {
+        int flags = PyBUF_C_CONTIGUOUS | (i == MADE || i >= STATISTICS ? PyBUF_WRITABLE : 0);
+        is_done = arrays[i] == Py_None || !PyObject_GetBuffer(arrays[i], &views[i], flags);
+    }
+    if ((is_done = is_done && read_norm(views, &norm))) {
+        Py_BEGIN_ALLOW_THREADS
+        is_done = normalise(&norm, parallel_for ? most(1, least(threads, MOST_THREADS)) : 1);
+        Py_END_ALLOW_THREADS
+        if (!is_done)
+            PyErr_NoMemory();
+    }
+    for (int i = 0; i < NORM_ARRAYS; i++)
+        PyBuffer_Release(&views[i]);
+    return is_done ? Py_NewRef(Py_None) : NULL;
+}
+
 typedef enum { MARKS, THINS, FILLS } Job;
 
 static PyObject *call_on_zeros(Job job, PyObject *arguments) {
@@ -360,6 +441,7 @@ static PyMethodDef functions[] = {
     {"correlate", call_correlate, METH_VARARGS},
     {"new_sums", new_sums, METH_NOARGS},
     {"transpose", call_transpose, METH_VARARGS},
+    {"normalise", call_normalise, METH_VARARGS},
     {"mark", call_mark, METH_VARARGS},
     {"thin", call_thin, METH_VARARGS},
     {"fill", call_fill, METH_VARARGS},

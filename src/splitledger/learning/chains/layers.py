@@ -155,7 +155,7 @@ def channels_last(maps: Tensor) -> Array:
 
 def laid_out(made: Tensor, *given: Tensor) -> Tensor:
     """Makes a result contiguous if all that was given is, since a network may then `view` it."""
-    if any(_suggests_channels_last(each.shape, each.stride()) for each in given):
+    if any(suggests_channels_last(each.shape, each.stride()) for each in given):
         return made
     plain = made.new_empty(made.shape)
     matrices = made.movedim(1, -1).numpy().reshape(made.shape[0], -1, made.shape[1])
@@ -164,7 +164,7 @@ def laid_out(made: Tensor, *given: Tensor) -> Tensor:
 
 
 @functools.lru_cache(maxsize=4096)
-def _suggests_channels_last(shape: Sizes, strides: Sizes) -> bool:
+def suggests_channels_last(shape: Sizes, strides: Sizes) -> bool:
     """Says whether strides grow from channels to columns, rows and studies. A tie counts as no."""
     reached = strides[1] * shape[1]
     for size, stride in zip(shape[:1:-1], strides[:1:-1], strict=True):

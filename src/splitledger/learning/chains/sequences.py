@@ -7,10 +7,12 @@ no hook on them or on any sequence around them. Nobody else sees what lies betwe
 - A trunk's first convolution, if nothing comes before it: `tiles.py`.
 - A bottom's last convolution, if nothing but a ReLU comes after it: likewise.
 - A bottom's first convolution and its ReLU: `rectified.py`.
+- Convolutions, norms and ReLUs that follow each other, if the whole part is plain: `stretches.py`.
 
 Every other layer is called as it is, with the whole batch.
 """
 
+import math
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import islice
 from typing import Any
@@ -18,20 +20,24 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from splitledger.learning.chains.layers import Layer
+from splitledger.learning import norms
+from splitledger.learning.chains import stretches
+from splitledger.learning.chains.layers import Layer, Sizes, layer_of, suggests_channels_last
 from splitledger.learning.chains.rectified import ConvolutionRelu
-from splitledger.learning.chains.routing import covered
+from splitledger.learning.chains.routing import are_for_chains, covered
 from splitledger.learning.chains.tiles import FirstLayer, LastLayer
 
 _CONVOLUTIONS = nn.Conv2d, nn.Conv3d
+_BATCH_NORMS = {nn.BatchNorm2d: 4, nn.BatchNorm3d: 5}  # with the dimensions of their maps
 _HOOKS = "_forward_hooks", "_forward_pre_hooks", "_backward_hooks", "_backward_pre_hooks"
 _REPLACEMENTS = "forward", "_conv_forward", "_compiled_call_impl"
 
 
 def _functions_behind_the_layers() -> list[object]:
-    kinds = nn.Sequential, nn.Identity, nn.ReLU, *_CONVOLUTIONS
+    kinds = nn.Sequential, nn.Identity, nn.ReLU, nn.GroupNorm, *_BATCH_NORMS, *_CONVOLUTIONS
     methods = [getattr(kind, name, None) for kind in kinds for name in ("__call__", *_REPLACEMENTS)]
-    return [*methods, nn.functional.conv2d, nn.functional.conv3d, nn.functional.relu]
+    functions = "conv2d", "conv3d", "relu", "group_norm", "batch_norm"
+    return [*methods, *(getattr(nn.functional, name) for name in functions)]
 
 
 _PYTORCHS_OWN = _functions_behind_the_layers()  # before any user's code has been imported
@@ -67,14 +73,57 @@ def first_layer(
     return layer and FirstLayer(layer, inputs, weight, bias)
 
 
-def run_trunk(first: FirstLayer, trunk: Any, values: Any) -> Any:
-    if type(trunk) is not nn.Sequential:
-        return first(values, trunk.weight, trunk.bias)
-    layers = iter(trunk)
-    values = run_trunk(first, next(layers), values)
-    for layer in layers:
-        values = layer(values)
+def run_trunk(first: FirstLayer | None, trunk: Any, values: Any, is_all_plain: bool) -> Any:
+    left: list[Any] = [*_opened([trunk])] if is_all_plain else [trunk]
+    if first:
+        while type(left[0]) is nn.Sequential:
+            left[:1] = left[0]
+        layer = left.pop(0)
+        values = first(values, layer.weight, layer.bias)
+    while left:
+        values = _run_next(left, values, is_all_plain)
     return values
+
+
+def _run_next(left: list[Any], values: Any, may_stretch: bool, spared: Any = None) -> Any:
+    """Takes a stretch or else one layer off the list, and runs it. A stretch ends at `spared`."""
+    links: list[stretches.Link] = []
+    shape = tuple(values.shape) if may_stretch and _can_begin_a_stretch(values) else None
+    while shape and left and left[0] is not spared and (link := _link_of(left, shape)):
+        shape = link.convolution.output_shape if link.convolution else shape
+        links.append(link)
+        del left[: 1 + link.rectifies]
+    return stretches.run(links, values) if links else left.pop(0)(values)
+
+
+def _can_begin_a_stretch(maps: Any) -> bool:
+    is_maps = type(maps) is Tensor and maps.dim() in (4, 5) and are_for_chains(maps)
+    is_last = is_maps and suggests_channels_last(maps.shape, maps.stride())
+    return is_last and not torch.is_autocast_enabled("cpu") and norms.compiles(maps)
+
+
+def _link_of(left: list[Any], shape: Sizes) -> stretches.Link | None:
+    """Describes the next layer, if it would meet the kernel and leave its maps channels last."""
+    layer, convolution = left[0], None
+    if type(layer) in _CONVOLUTIONS and _is_simple(layer) and layer.groups == 1:
+        sizes = layer.stride, layer.padding, layer.dilation, (0,)
+        if not (convolution := layer_of(shape, layer.weight.shape, False, *sizes)):
+            return None
+        shape = convolution.output_shape
+    elif _channels_of_norm(layer, len(shape)) != shape[1]:
+        return None
+    # With one channel or one pixel, PyTorch may take the maps for plain ones.
+    if min(shape[1], math.prod(shape[2:])) < 2:
+        return None
+    return stretches.Link(layer, convolution, rectifies=type(next(iter(left[1:]), 0)) is nn.ReLU)
+
+
+def _channels_of_norm(layer: Any, dimensions: int) -> int | None:
+    """Returns None unless it normalises such maps by their own statistics."""
+    if type(layer) is nn.GroupNorm:
+        return layer.num_channels
+    is_batch_norm = _BATCH_NORMS.get(type(layer)) == dimensions and layer.training
+    return int(layer.num_features) if is_batch_norm else None
 
 
 class BottomRun:
@@ -84,11 +133,13 @@ class BottomRun:
         self._is_tiled = is_tiled
         self.last: LastLayer | None = None
 
-    def __call__(self, bottom: nn.Module, values: Any) -> Any:
+    def __call__(self, bottom: nn.Module, values: Any, is_all_plain: bool = False) -> Any:
         if not is_pytorch_plain():
             return bottom(values)
         left: list[Any] = [bottom]
         is_first, has_sibling = True, False
+        convolutions = (each for each in _opened(left) if type(each) in _CONVOLUTIONS)
+        spared = [None, *convolutions][-1]  # which may be tiled
         while left:
             if _is_plain(layer := left.pop(0), nn.Sequential):
                 left[:0], is_first, has_sibling = layer, is_first and len(layer) > 0, len(layer) > 1
@@ -108,7 +159,8 @@ class BottomRun:
                     values, is_first = ConvolutionRelu.apply(described, *given), False  # type: ignore[no-untyped-call]
                     del left[0]
                     continue
-            values, is_first = layer(values), False
+            left.insert(0, layer)
+            values, is_first = _run_next(left, values, is_all_plain, spared), False
         return values
 
 
@@ -139,8 +191,11 @@ def _layer_of(
     convolution: Any, inputs: Tensor, weight: Tensor, bias: Tensor | None
 ) -> Layer | None:
     """Returns None unless the chains would compute it, and just as it stands."""
-    has_own_padding = convolution.padding_mode != "zeros" or isinstance(convolution.padding, str)
-    if has_own_padding or torch.is_autocast_enabled("cpu"):
+    if not _is_simple(convolution) or torch.is_autocast_enabled("cpu"):
         return None
     sizes = convolution.stride, convolution.padding, convolution.dilation
     return covered(inputs, weight, bias, *sizes, False, (0,), convolution.groups)
+
+
+def _is_simple(convolution: Any) -> bool:
+    return convolution.padding_mode == "zeros" and not isinstance(convolution.padding, str)

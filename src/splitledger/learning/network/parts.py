@@ -219,10 +219,13 @@ class Part:
         chance = self._draws(self.name, *key) if self.keys_draws else contextlib.nullcontext()
         lending = _reparametrize_module(module, lent, tie_weights=self._has_ties)
         with alone(self.is_users), self._kernels(), chance, lending:
-            if isinstance(through, FirstLayer):
-                output = sequences.run_trunk(through, module, *given)
+            is_plain = self._is_all_plain and training and sequences.is_pytorch_plain()
+            if isinstance(through, BottomRun):
+                output = through(module, given[0], is_plain)
+            elif through or (is_plain and self.name == "trunk"):
+                output = sequences.run_trunk(through, module, given[0], is_plain)
             else:
-                output = through(module, *given) if through else module(*given)
+                output = module(*given)
         if training and not self.trusts_its_trial:  # a layer may have had a copy, or made a new one
             left = dict(zip(self.initial, lent.values(), strict=True))
             weights.update((each, left[each].detach()) for each in self.momenta)
@@ -262,7 +265,7 @@ def _kernels_of(arithmetic: int) -> Iterator[None]:
     is_new = arithmetic > SECOND.arithmetic
     with (
         using_chains(arithmetic > FIRST.arithmetic),
-        mending_norms(is_new),
+        mending_norms(arithmetic),
         keeping_autocast(is_new),
     ):
         yield

@@ -17,11 +17,12 @@ from torch import Tensor
 
 from splitledger.learning import draws
 from splitledger.learning.chains.rectified import ConvolutionRelu
+from splitledger.learning.chains.stretches import StretchRelu
 from splitledger.learning.chains.tiles import TiledConvolutionRelu
 from splitledger.learning.network.parts import Part
 from splitledger.learning.tensors import Tensors, encode, is_missing
 
-_RELUS = {"Relu", ConvolutionRelu.__name__, TiledConvolutionRelu.__name__}
+_RELUS = {"Relu", *(each.__name__ for each in (ConvolutionRelu, StretchRelu, TiledConvolutionRelu))}
 _PICKING = {
     *("Alias", "Cat", "Clone", "Permute", "ReshapeAlias", "Select", "Slice", "Split", "Squeeze"),
     *("SplitWithSizes", "Stack", "T", "Transpose", "Unbind", "UnsafeView", "Unsqueeze", "View"),
