@@ -121,12 +121,13 @@ def build(setting: Setting, kind: str) -> SplitNetwork:
     return {"resnet": resnet, "dino": dino}[family](setting.findings, bool(variant))
 
 
-def at_hospitals(job: Job, dealt: list[tuple[Batch, Batch]]) -> dict[str, float]:
+def at_hospitals(job: Job, dealt: list[tuple[Batch, Batch]], group_steps: int) -> dict[str, float]:
     """Also returns how much of the trained matrices' starting values is left in them."""
     sites = (xrays.studies_of(*each, xrays.FINDINGS) for each in dealt)
     with ThreadPoolExecutor(1) as threads:
         studies = dict(zip(job.hospitals, sites, strict=True))
-        simulation = Simulation(job, Timing(pass_ticks=5, round_ticks=2), threads, studies)
+        timing = Timing(pass_ticks=5, round_ticks=2, group_steps=group_steps)
+        simulation = Simulation(job, timing, threads, studies)
         before, result = decode(simulation.state), simulation.run()
     after = decode(simulation.served)
     moved = [name for name in after if before[name].dim() > 1]
@@ -178,6 +179,8 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, nargs="+", default=[1])
     parser.add_argument("--split", choices=["val", "test"], default="test")
     parser.add_argument("--epochs", type=int, default=4)
+    parser.add_argument("--batch", type=int, default=32)
+    parser.add_argument("--group-steps", type=int, default=1, help="that share a stored sum")
     parser.add_argument("--pooled", type=float)
     parser.add_argument("--training", default="{}", help="the job's `[training]`, as JSON")
     parser.add_argument("--first", action="store_true", help="with the first release's arithmetic")
@@ -188,6 +191,7 @@ def main() -> None:
             studies=tuple(site.healthy + site.ill for site in SITES),
             seed=seed,
             epochs=asked.epochs,
+            batch_size=asked.batch,
             network=NetworkChoice(
                 build="benchmarks.finetuning:build",
                 options={"kind": asked.kind},
@@ -198,7 +202,10 @@ def main() -> None:
             versions=FIRST if asked.first else NEWEST,
         )
         dealt = xrays.deal(asked.npz, SITES, asked.split, seed)
-        found = pooled(job, dealt, asked.pooled) if asked.pooled else at_hospitals(job, dealt)
+        if asked.pooled:
+            found = pooled(job, dealt, asked.pooled)
+        else:
+            found = at_hospitals(job, dealt, asked.group_steps)
         print(json.dumps({"kind": asked.kind, "seed": seed} | found), flush=True)
 
 

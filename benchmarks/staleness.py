@@ -9,6 +9,7 @@ the arguments alone, not on how fast the threads happen to be.
 """
 
 import argparse
+import itertools
 import json
 import random
 import statistics
@@ -42,6 +43,7 @@ class Timing(NamedTuple):
     late_ticks: float = 0  # `pass_ticks` at hospital-0, if it is on a thin link
     pacing: float = 1  # a site's speed goes as its size to this power; at 0, small ones end early
     latecomer: float = -1  # the number of a site that begins only when all the others have finished
+    group_steps: float = 1  # for which a server waits, for as long as any of its steps is running
 
 
 class OpenStep(NamedTuple):
@@ -89,9 +91,7 @@ class Simulation:
 
     def run(self) -> dict[str, Any]:
         while self.steps_served < self.total_steps:
-            for site in self.sites.values():
-                while site.open and site.open[0].due <= self.tick:
-                    self._save(site)
+            self._save_what_is_due()
             self._turn_rounds()
             if len(self.staleness) - self.steps_served <= self.bound:
                 self._start()
@@ -140,6 +140,24 @@ class Simulation:
 
     def _turn_of(self, site: Site) -> float:
         return (site.started + 0.5) / float(site.steps**self.timing.pacing)
+
+    def _save_what_is_due(self) -> None:
+        """Each site keeps to one server. A group's steps all get the least of their weights."""
+        has_groups = self.timing.group_steps > 1
+        servers = self.job.trunk_servers if has_groups else 1
+        for sites in ([*self.sites.values()][first::servers] for first in range(servers)):
+            due = [
+                site
+                for site in sites
+                for _ in itertools.takewhile(lambda step: step.due <= self.tick, site.open)
+            ]
+            if 0 < len(due) >= min(self.timing.group_steps, sum(len(each.open) for each in sites)):
+                for site in due:
+                    self._save(site)
+                if has_groups:
+                    group = self.waiting[-len(due) :]
+                    least = min(step.weight for step in group)
+                    self.waiting[-len(due) :] = [step._replace(weight=least) for step in group]
 
     def _save(self, site: Site) -> None:
         step, index = site.open.popleft(), len(self.staleness)
