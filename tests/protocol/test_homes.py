@@ -85,6 +85,13 @@ def test_a_hospital_has_several_homes_only_if_one_will_not_do(credits, has_long_
     assert len(coordinator.plan_after(2).homes["hospital-0"]) == homes
 
 
+@pytest.mark.parametrize(("growing_s", "homes"), [(0.05, 3), (0.2, 1)])
+def test_with_long_passes_a_site_keeps_to_one_server_if_that_makes_groups(growing_s, homes) -> None:
+    coordinator = Coordinator(1000)
+    coordinator.planner = Planner(Plan(), True, lambda _: 4, growing_s)
+    assert len(coordinator.plan_after(4).homes["hospital-0"]) == homes
+
+
 def test_a_server_that_has_failed_is_nobodys_home() -> None:
     coordinator = Coordinator(1000, 1000, 1000)
     assert len({server for [server] in coordinator.plan_after(2).homes.values()}) == 3

@@ -12,7 +12,7 @@ from splitledger.protocol.steps import Blob, Step, digest
 from splitledger.trunk.passes.groups import GROWING_BYTES_S, Groups, Member
 from splitledger.trunk.passes.proposals import Proposals
 from splitledger.trunk.passes.watch import Watch
-from tests.protocol.scripts import A, B, prepare, step
+from tests.protocol.scripts import A, B, close, prepare, step
 from tests.signing import honest, signer_of
 from tests.simulation.model import Overflows, TrunkHashes
 from tests.trunk.lone import T0, T1, Lone, alone, started
@@ -23,7 +23,7 @@ LEASE_S = 10
 class Bench:
     """A server whose groups grow for a second, and whose replicas take a tenth of one."""
 
-    def __init__(self, server: Lone, buffers: int = 9) -> None:
+    def __init__(self, server: Lone, buffers: int = 9, most_stored: int = 100) -> None:
         async def run(function, *args):
             return function(*args)
 
@@ -31,11 +31,12 @@ class Bench:
             self._tasks.append(asyncio.create_task(server.reader.propose(GroupCommit((entry,)))))
 
         self.server, self.is_busy, self.revoked, self._tasks = server, True, b"", []
+        self.storing_s, self.storing, self.most_storing = 0.1, 0, 0
         self.stored: list[tuple[Blob, tuple[bytes, ...]]] = []
         self.proposals = Proposals(server.archive, server.reader, hand_in, asyncio)
         self.groups = Groups(
-            *(TrunkHashes(Overflows()), GROWING_BYTES_S, 4, 8, server.archive, self.proposals),
-            *(self, Watch(server.archive), mock.Mock(run=run)),
+            *(TrunkHashes(Overflows()), GROWING_BYTES_S, 4, 8, most_stored, server.archive),
+            *(self.proposals, self, Watch(server.archive), mock.Mock(run=run)),
             *(lambda: True, lambda: self.is_busy, asyncio),
         )
         self.groups.limit_to(buffers * GROWING_BYTES_S)
@@ -52,23 +53,30 @@ class Bench:
 
     async def keep_gradient(self, blob, data, serials, turn):
         assert digest(data) == blob.digest
-        await asyncio.sleep(0.1)
+        self.storing += 1
+        self.most_storing = max(self.most_storing, self.storing)
+        try:
+            await asyncio.sleep(self.storing_s)
+        finally:
+            self.storing -= 1
         if self.revoked in serials:
             raise DeclinedError("not-durable")
         self.stored.append((blob, serials))
         return T0, T1
 
-    async def computed(self, of: Step) -> Member:
+    async def computed(self, of: Step, lease_s: float = LEASE_S) -> Member:
         self.proposals.open(signer_of(of.id.hospital).signed(Submission(of, 0)))
         gradient = of.id.local_text.encode()
         blob = Blob.gradient(of.id, digest(gradient))
-        member = Member(Lease(of, now_s() + LEASE_S), blob, of.id.hospital.encode())
+        lease = Lease(of, now_s() + lease_s)
+        member = Member(lease, now_s() + lease_s / 2, blob, of.id.hospital.encode())
         await self.groups.keep(member, gradient)
         return member
 
-    async def voted(self, *steps: Step) -> None:
+    async def voted(self, *steps: Step, lease_s: float = LEASE_S) -> None:
         for each in steps:
-            self.groups.save(await self.computed(each), prepare(each, each.id.sequence // 2))
+            member = await self.computed(each, lease_s)
+            self.groups.save(member, prepare(each, each.id.sequence // 2))
 
     @property
     def proposed(self) -> list[list[Step]]:
@@ -164,3 +172,54 @@ async def test_a_step_goes_alone_if_there_is_no_buffer_beside_the_sums(server: L
 async def test_a_step_goes_alone_if_an_earlier_one_runs_at_another_server(server: Lone) -> None:
     bench = await Bench(server).begin()
     assert (await bench.computed(step(2))).shard
+
+
+@alone
+async def test_slow_disks_make_no_step_go_alone_and_hold_new_ones_back(server: Lone) -> None:
+    bench, others = await Bench(server).begin(), [step(n, hospital=B) for n in range(2)]
+    bench.storing_s = 0.6 * LEASE_S
+    await bench.voted(*(first := [step(n) for n in (1, 2, 3, 4)]))
+    await asyncio.sleep(0.1)
+    await bench.voted(*others)
+    assert bench.groups.credits_within(10) == 2, "as two buffers are left"
+    bench.storing_s = 1
+    await asyncio.sleep(LEASE_S)
+    assert bench.proposed == [first, others] and len(bench.stored) == 2
+    assert (server.state.saved, bench.groups.credits_within(10)) == (7, 10)
+
+
+@alone
+async def test_a_lease_that_ends_while_a_sum_is_stored_costs_only_its_step(server: Lone) -> None:
+    bench, others = await Bench(server).begin(), [step(n) for n in (1, 2, 3)]
+    bench.storing_s = 3
+    await bench.voted(step(0, hospital=B), lease_s=2.5)
+    await bench.voted(*others)
+    await asyncio.sleep(LEASE_S)
+    assert bench.proposed == [others] and len(bench.stored) == 1
+    assert (server.state.saved, server.state.refused) == (4, 1)
+
+
+@alone
+async def test_a_step_with_too_little_of_its_lease_left_joins_no_group(server: Lone) -> None:
+    bench = await Bench(server).begin()
+    assert (await bench.computed(step(1), lease_s=0.9)).shard
+
+
+@alone
+async def test_only_a_few_large_gradients_are_stored_at_once(server: Lone) -> None:
+    bench = await Bench(server, buffers=0).begin()
+    steps = [step(n) for n in (1, 2, 3, 4)] + [step(n, hospital=B) for n in range(2)]
+    await asyncio.gather(*map(bench.computed, steps))
+    assert (len(bench.stored), bench.most_storing) == (6, 4)
+
+
+@alone
+async def test_nothing_is_stored_while_rounds_are_behind(server: Lone) -> None:
+    bench = await Bench(server, most_stored=1).begin()
+    await bench.voted(step(1), step(2))
+    lone = asyncio.create_task(bench.computed(step(1, hospital=B)))
+    await asyncio.sleep(0.6 * LEASE_S)
+    assert bench.groups.are_rounds_behind and not bench.stored
+    await server.reader.propose(close(1, 1))
+    await asyncio.sleep(1)
+    assert bench.proposed == [[step(1), step(2)]] and (await lone).shard

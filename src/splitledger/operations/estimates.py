@@ -30,13 +30,14 @@ from splitledger.learning.trunk import sizes_of
 from splitledger.operations.duration import duration
 from splitledger.protocol.budget import SMALL_BYTES, bytes_for_passes, for_rounds
 from splitledger.protocol.disk_needs import (
-    FEWEST_ROUNDS,
     JOURNAL_BYTES,
     DiskNeeds,
+    fewest_rounds,
     planned_snapshots,
     prunes_to_fit,
     spelt,
 )
+from splitledger.protocol.groups import bytes_for_groups
 from splitledger.protocol.models import ModelError, TrunkSizes
 from splitledger.protocol.rounds import history_bytes
 from splitledger.trunk.aggregation.versions import LATELY_KEPT, SCORERS_KEPT
@@ -68,7 +69,8 @@ class Estimate:
 
     @property
     def least_history_mib(self) -> int:
-        size_bytes = history_bytes(FEWEST_ROUNDS, self._weights_bytes, self._state_bytes)
+        rounds = fewest_rounds(self._weights_bytes)
+        size_bytes = history_bytes(rounds, self._weights_bytes, self._state_bytes)
         return math.ceil(size_bytes / 2**20)
 
     def server_disk_bytes(self, is_pruned: bool) -> int:
@@ -93,13 +95,16 @@ class Estimate:
         limit_bytes = bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, self._weights_bytes)
         busiest = math.ceil(_UNEVEN * self._open_steps / job.trunk_servers)
         passes = min(limit_bytes // pass_bytes, busiest, self._open_steps)
+        # A step that waits for a group has a buffer in place of a pass, and the sum has one more.
+        spare_bytes = min(limit_bytes - passes * pass_bytes, (busiest + 1) * self._weights_bytes)
+        held_bytes = passes * pass_bytes + bytes_for_groups(job, self._weights_bytes, spare_bytes)
         rounds_bytes = for_rounds(self._weights_bytes)
         rounds_bytes += beside_the_rounds(sizes_of(job)) - beside_the_rounds(TrunkSizes(0, 0, 0))
         if job.epochs > 1 and self._weights_bytes <= SMALL_BYTES:
             scorers = min(SCORERS_KEPT, math.ceil(len(job.hospitals) / job.trunk_servers))
             rounds_bytes += (LATELY_KEPT + scorers) * self._weights_bytes
         _, fork_server_bytes = self._start
-        counted_bytes = _SERVER_BYTES + fork_server_bytes + passes * pass_bytes + rounds_bytes
+        counted_bytes = _SERVER_BYTES + fork_server_bytes + held_bytes + rounds_bytes
         return round(_MEMORY_SLACK * counted_bytes)
 
     def hospital_disk_bytes(self, hospital: str) -> int:
@@ -190,7 +195,7 @@ def on_one_machine(job: Job, root: Path, cores: int) -> Iterator[str]:
         f"{spelt(max(own_disks))} of disk and {spelt(estimate.hospital_memory_bytes)} of memory. "
         f"{_time_in_words(job, cores)}"
     )
-    if history := history_in_words(job):
+    if history := estimate.disk_needs.history_in_words():
         yield history
     if slowness := slowness_of(job.numerics.trunk):
         yield slowness
@@ -211,19 +216,6 @@ def on_one_machine(job: Job, root: Path, cores: int) -> Iterator[str]:
         )
     if job.disks.history_mib and not is_pruned:
         yield "No history can be pruned without mirrors. Set `mirror = true` under `[disks]`."
-
-
-def history_in_words(job: Job) -> str:
-    """What `run` and `submit` say of a history that is large, and that nothing bounds."""
-    needs = Estimate(job).disk_needs
-    rounds = needs.steps // job.round_steps
-    size_bytes = history_bytes(rounds, needs.weights_bytes, needs.state_bytes)
-    if needs.is_small or job.disks.history_mib or prunes_to_fit(job):
-        return ""
-    return (
-        f"The trunk's history grows to about {spelt(size_bytes)}, and is kept on up to three "
-        "servers. To bound it, set `history_mib` under `[disks]`, and give every hospital a mirror."
-    )
 
 
 def _time_in_words(job: Job, cores: int) -> str:

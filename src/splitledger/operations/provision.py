@@ -13,6 +13,7 @@ import logging
 import shutil
 import time
 from collections.abc import Collection
+from importlib.util import find_spec
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -46,6 +47,8 @@ from splitledger.operations.sizing import as_begun, in_words, sized
 from splitledger.whole_files import copy_whole, make_folder, write_whole
 
 log = logging.getLogger(__name__)
+
+_FEW_STEPS = 10_000  # of the stand-in, whose history is then not worth loading PyTorch for
 
 _CODE = RunFolder(Path()).code.name
 _PLACES = ("credentials", "state", "history", "egress", "mirror")  # which a site may choose
@@ -183,6 +186,7 @@ def tried(job: Job, path: Path, machine: Machine | None, is_new: bool) -> Job:
     refuse_keys_of_one_machine(job, path)
     if job.network.build == STAND_IN:
         refuse_idle_keys(job, path, traits_of(job))
+        _tell_of_the_history(job, is_new and job.total_steps > _FEW_STEPS)
         return job
     from splitledger.crashes import in_child
     from splitledger.learning.network.lacking_files import listing_files, require_files_listed
@@ -216,6 +220,7 @@ def tried(job: Job, path: Path, machine: Machine | None, is_new: bool) -> Job:
                 chosen,
             )
     check_budget(job, path, sizes_of(job))
+    _tell_of_the_history(job, is_new)
     if job.network.files:
         log.warning(
             "The network reads %s, which will be copied with the code.",
@@ -224,6 +229,14 @@ def tried(job: Job, path: Path, machine: Machine | None, is_new: bool) -> Job:
     if warning := export_warning(job):
         log.warning(warning)
     return job
+
+
+def _tell_of_the_history(job: Job, is_due: bool) -> None:
+    if is_due and find_spec("torch"):  # without which the stand-in can be provisioned
+        from splitledger.operations.estimates import Estimate
+
+        if words := Estimate(job).disk_needs.history_in_words():
+            log.warning(words)
 
 
 def _in_kit(job: Job, hospital: str, root: Path, is_trial: bool) -> Scans:

@@ -24,6 +24,7 @@ SMALL_BYTES = 6 << 20
 _USUAL_MEMBERS = 12  # beyond which the rounds' own bytes are most of what is left
 _STALENESS_SHARE = 1 / 3  # of the job's bound, for the steps that all servers let wait
 _LEAST_LIKENESS = 0.75
+_PASSES_FOR_ONE = 16  # that a server must have memory for, to give up one for groups
 
 
 def are_alike(weights: Sequence[float]) -> bool:
@@ -58,6 +59,15 @@ def usual_members(job: Job, gradient_bytes: int) -> int:
         return 1
     by_staleness = int(_STALENESS_SHARE * job.staleness_steps / job.trunk_servers)
     return max(1, min(_USUAL_MEMBERS, job.round_steps, by_staleness))
+
+
+def spared_by_passes(size_bytes: int, pass_bytes: int, credits: int) -> int:
+    """Returns how much of the memory for passes a server may give to groups.
+
+    A large server is often short of memory for its credits, and needs groups the most.
+    """
+    given_up = size_bytes // pass_bytes // _PASSES_FOR_ONE
+    return max(size_bytes - max(2, credits) * pass_bytes, given_up * pass_bytes)
 
 
 def bytes_for_groups(job: Job, gradient_bytes: int, spare_bytes: int) -> int:

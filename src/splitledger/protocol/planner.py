@@ -34,6 +34,7 @@ HITCHES = 1.1  # times the best case is how long a step takes a site that runs f
 ALIKE = 1.5  # times the usual: a server at which steps take no longer counts as no slower
 OVERDUE_TIMES = 3  # as long as steps usually take: a site that lags so long sets no pace
 THIN_EDGE = 0.1  # of its capacity is left to a server whose link to the hospitals is slow
+_WORTH_A_HOME = 4  # steps in a group. With fewer, storage takes little beside long passes.
 _SAMPLES = 5  # of each site
 
 
@@ -63,8 +64,16 @@ class _Server:
 
 
 class Planner:
-    def __init__(self, before: Plan, has_long_passes: bool, in_flight: Callable[[str], int]):
+    def __init__(
+        self,
+        before: Plan,
+        has_long_passes: bool,
+        in_flight: Callable[[str], int],
+        growing_s: float = 0.0,
+    ) -> None:
+        """`growing_s` is for how long a server lets a group of steps grow, or 0 without groups."""
         self.plan, self._has_long_passes, self._in_flight = before, has_long_passes, in_flight
+        self._growing_s = growing_s
         self._sites: dict[str, _Site] = collections.defaultdict(_Site)
         self._sites |= {name: _Site(lag_s=lag_s) for name, lag_s in before.lags_s.items()}
         self._servers: dict[str, _Server] = {}
@@ -222,7 +231,10 @@ class Planner:
         """A site has as many homes as it takes to hold the steps that it would run at once."""
         credits = [self._servers[name].credits for name in servers]
         # If passes are long, a new connection costs little, and each step is best given idle cores.
-        each = 1 if self._has_long_passes else statistics.median_high(credits)
+        # But only a site that keeps to one server shares sums, which large servers depend on.
+        each = statistics.median_high(credits)
+        makes_groups = self.is_timed and each * self._growing_s >= _WORTH_A_HOME * self.plan.step_s
+        each = 1 if self._has_long_passes and not makes_groups else each
         largest, total, divided = max(loads.values(), default=1), sum(loads.values()), {}
         for name, steps in loads.items():
             at_once = min(self._in_flight(name) * steps / largest, sum(credits) * steps / total)

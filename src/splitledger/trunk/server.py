@@ -35,7 +35,7 @@ from splitledger.protocol.entries import (
     Waive,
     encode,
 )
-from splitledger.protocol.groups import bytes_for_groups, usual_members
+from splitledger.protocol.groups import bytes_for_groups, spared_by_passes, usual_members
 from splitledger.protocol.messages import Done, Message, Propose
 from splitledger.protocol.models import Buffer, TrunkModel
 from splitledger.protocol.ports import (
@@ -145,10 +145,10 @@ class TrunkServer(Keeper):
         self._budget.most_shares = most_shares(job.trunk_memory_mib << 20, *needs)
         self._all_credits = credits
         self._proposals = proposals = Proposals(archive, reader, attachment.hand_in, self._tasks)
-        self._most_stored = most_stored_gradients(job, weights_bytes)
         self._watch = Watch(archive)
         self._groups = Groups(
             *(model, weights_bytes, usual_members(job, weights_bytes), job.round_steps),
+            most_stored_gradients(job, weights_bytes),
             archive,
             proposals,
             replicas,
@@ -211,7 +211,7 @@ class TrunkServer(Keeper):
         budget, share_bytes = self._budget, (self._job.trunk_memory_mib << 20) // open_jobs
         for_passes = bytes_for_passes(share_bytes, *self._needs)
         self._credits = math.ceil(self._all_credits / open_jobs)
-        spare_bytes = for_passes - max(2, self._credits) * budget.pass_bytes
+        spare_bytes = spared_by_passes(for_passes, budget.pass_bytes, self._credits)
         for_groups = bytes_for_groups(self._job, self._versions.weights_bytes, spare_bytes)
         self._groups.limit_to(for_groups)
         budget.limit_bytes = for_passes - for_groups
@@ -282,6 +282,7 @@ class TrunkServer(Keeper):
     async def _coordinate(self, election: int) -> None:
         """All that one server does for the rest, until the log names another."""
         reader, attendance, rounds = self._reader, self._attendance, self._rounds
+        weights_bytes = self._versions.weights_bytes
         self._coordinator = coordinator = Coordinator(
             self._name,
             self.archive,
@@ -295,6 +296,7 @@ class TrunkServer(Keeper):
             _has_long_passes=self._job.has_long_passes,
             _busy_share=self._ports.busy_share,
             _in_flight_of=self._in_flight_of,
+            _growing_s=self._groups.growing_s * (usual_members(self._job, weights_bytes) > 1),
         )
         await race(
             self.archive.until(lambda: self._state.elections != election),
@@ -442,7 +444,7 @@ class TrunkServer(Keeper):
         # A server that has had no coordinator cannot tell, and must not hold up its next one.
         if (self._stranding.is_stranded or peers.lack_room) and self._attachment.is_in_touch:
             return 0
-        if self._are_rounds_backed_up():
+        if self._groups.are_rounds_behind:
             return 0
         own = Means(
             self._credits,
@@ -455,18 +457,13 @@ class TrunkServer(Keeper):
         )
         return offer(own, self._job.lease_s or LONGEST_LEASE_S, state.staleness_steps)
 
-    def _are_rounds_backed_up(self) -> bool:
-        """Whether as many gradients wait on the disks as `protocol/disk_needs.py` has room for."""
-        most, unapplied = self._most_stored, self._state.unapplied
-        return len(unapplied) >= most and sum(each.leads for each in unapplied) >= most
-
     def _situation(self) -> Situation:
         plan, name, unlogged_s = self._peers.plan, self._name, self._proposals.unlogged_s()
         # While the ledger is backed up, further steps would only outlive their leases in its queue.
         longest_s = min(ANSWER_S, self._job.usual_lease_s / 4)
         is_held = max(unlogged_s, default=0) > longest_s or self._peers.is_slow(name)
         share = plan.shares.get(name, 1 / max(1, len(self._peers.ready)))
-        credits = 0 if is_held else self._credits_to_offer()
+        credits = 0 if is_held else self._groups.credits_within(self._credits_to_offer())
         unlogged = len(unlogged_s) + self._groups.voted
         return Situation(self._state, plan, credits, share, unlogged, self._upload_s())
 

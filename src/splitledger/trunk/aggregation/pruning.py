@@ -21,7 +21,7 @@ from dataclasses import dataclass
 from splitledger.concurrency import Waits, now_s
 from splitledger.config.job import Job
 from splitledger.config.timing import LONGEST_LEASE_S, LOOK_S, USUAL_LEASE_S
-from splitledger.protocol.disk_needs import FEWEST_ROUNDS, prunes_to_fit
+from splitledger.protocol.disk_needs import FEWEST_ROUNDS, prunes_to_fit, unpruned_rounds
 from splitledger.protocol.entries import Prune, PruneAround
 from splitledger.protocol.rounds import checkpoint_of, rounds_within
 from splitledger.protocol.state import State
@@ -98,8 +98,8 @@ class Pruning:
         return self._oldest_within(self._most_rounds) if may_prune else 0
 
     def _oldest_within(self, most_rounds: int) -> int:
-        state = self._state
-        oldest = min(state.version - most_rounds // 2, state.prunable_around(self._stalled))
+        state, kept = self._state, unpruned_rounds(most_rounds, self._versions.weights_bytes)
+        oldest = min(state.version - kept, state.prunable_around(self._stalled))
         return checkpoint_of(max(0, oldest))
 
     async def _prune(self) -> None:

@@ -48,12 +48,15 @@ class Coordinator:
     _has_long_passes: bool = False
     _busy_share: Callable[[], float] = lambda: 0.0  # as in `ServerPorts`
     _in_flight_of: Callable[[str], int] = lambda hospital: 1
+    _growing_s: float = 0.0  # as in `Planner`
 
     def __post_init__(self) -> None:
         self._state = state = self._archive.state
         self._election = state.elections
         self._judge = Judge(self._name, self._stragglers)
-        self._planner = Planner(self._plan, self._has_long_passes, self._in_flight_of)
+        self._planner = Planner(
+            self._plan, self._has_long_passes, self._in_flight_of, self._growing_s
+        )
         self._posts: dict[str, Callable[[Heartbeat], None]] = {}
         self._heard: dict[str, Report] = {}  # the last from each live server
         self._silences: collections.Counter[str] = collections.Counter()  # in looks

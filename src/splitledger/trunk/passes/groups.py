@@ -6,8 +6,11 @@ joins the next group. One group is under way at a time. A busy server lets the n
 moment, as a hospital that heard sooner would only wait longer for its next pass.
 
 A group has only steps that have been voted for, and that wait for no step outside it. So a stalled
-hospital is in no group. A step that cannot join one in good time goes alone, and so does one for
-which there is no memory: nothing here waits for any.
+hospital is in no group. A step that is not ready for one by the middle of its lease goes alone, and
+so does one for which there is no memory: nothing here waits for any.
+
+Slow disks must never make more steps go alone, or they would only get slower. So a step that is
+ready waits for its group however long that takes, and the server begins fewer steps meanwhile.
 """
 
 import asyncio
@@ -21,6 +24,7 @@ from msgspec.structs import replace
 
 from splitledger.buffers import Recycler
 from splitledger.concurrency import Signal, now_s, race
+from splitledger.protocol.disk_needs import are_backed_up
 from splitledger.protocol.entries import MOST_MEMBERS, Save, SaveGroup
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.models import Buffer, TrunkModel
@@ -35,6 +39,9 @@ from splitledger.trunk.replicas.teams import ROUNDS_A_TURN
 # A group grows for as long as its sum would take at this rate, which a plain disk can sustain.
 GROWING_BYTES_S = 64 << 20
 SHUNNED_S = 30.0  # for which a hospital's steps go alone, once one of them has voided a group
+# Of lone gradients that are being stored. More would only queue at the disks, ahead of the log's
+# own writes, and a server whose log stalls drops all its steps.
+_STORING_BYTES = 256 << 20
 _LOOKS = 16  # at whether the server is still busy, while a group grows
 
 
@@ -43,6 +50,7 @@ class Member:
     """A step whose gradient has been computed, and has yet to be saved."""
 
     lease: Lease
+    halfway_s: float  # through its lease
     blob: Blob  # as which its gradient is stored if it goes alone
     serial: bytes  # of its hospital's certificate
     version: int = 0  # of the trunk, as it read it
@@ -65,6 +73,7 @@ class Groups:
     _gradient_bytes: int
     _usual_members: int
     _round_steps: int
+    _most_stored: int  # gradients and sums that may wait for rounds
     _log: LogView
     _proposals: Proposals
     _replicas: Replicas
@@ -80,7 +89,9 @@ class Groups:
         self._waiting: list[Member] = []  # each has a buffer
         self._most_waiting = 0
         self._storing_ahead = 0
-        self._growing_s = self._gradient_bytes / GROWING_BYTES_S
+        self._storing_alone = asyncio.Semaphore(max(2, _STORING_BYTES // self._gradient_bytes))
+        self._is_under_way = False  # a group
+        self.growing_s = self._gradient_bytes / GROWING_BYTES_S
         self._came_s = -math.inf  # when the last gradient did
         self._shunned_until_s: dict[str, float] = {}
         self._changed = Signal()
@@ -96,16 +107,27 @@ class Groups:
         """How many steps wait here after their votes. Each will make the others staler."""
         return sum(member.save is not None for member in self._waiting)
 
+    @property
+    def are_rounds_behind(self) -> bool:
+        """No step may then start, and nothing more is stored."""
+        return are_backed_up(self._state.unapplied, self._most_stored)
+
+    def credits_within(self, credits: int) -> int:
+        """While a group is under way, no more steps run than could wait behind it."""
+        if not self._is_under_way:
+            return credits
+        return max(0, min(credits, self._most_waiting - len(self._in_turn())))
+
     async def run(self) -> None:
         await race(self._keep_grouping(), self._watch_the_log())
 
     async def keep(self, member: Member, gradient: Buffer) -> None:
         """Returns once the gradient is stored or copied, so that its pass's memory can go."""
-        may_wait, self._came_s = self._may_wait(member.step), now_s()
+        may_wait, self._came_s = self._may_wait(member), now_s()
         if not may_wait:
             self._storing_ahead += 1
             try:
-                member.shard = await self._store(member.blob, gradient, [member])
+                await self._store_alone(member, gradient)
             finally:
                 self._storing_ahead -= 1
             return
@@ -125,11 +147,12 @@ class Groups:
         else:
             self._hand_over(member)
 
-    def _may_wait(self, step: StepId) -> bool:
+    def _may_wait(self, member: Member) -> bool:
         """Steps that took turns between two servers would each wait for a whole group."""
-        if len(self._waiting) >= self._most_waiting:
+        if len(self._waiting) >= self._most_waiting or now_s() >= self._ready_by_s(member):
             return False
-        state, are_frequent = self._state, now_s() < self._came_s + self._growing_s
+        step, state = member.step, self._state
+        are_frequent = now_s() < self._came_s + self.growing_s
         if not (self._waiting or self._storing_ahead or (are_frequent and self._is_busy())):
             return False
         before = range(step.sequence - (state.steps_before(step) or 0), step.sequence)
@@ -137,11 +160,20 @@ class Groups:
         is_near = all(self._proposals.is_open(each) or state.prepared(each) for each in earlier)
         return is_near and now_s() >= self._shunned_until_s.get(step.hospital, -math.inf)
 
+    def _ready_by_s(self, member: Member) -> float:
+        """A lease that ends while a sum is being stored costs all the group's steps that time."""
+        return min(member.halfway_s, member.lease.expires_s - self.growing_s)
+
+    async def _store_alone(self, member: Member, gradient: Buffer) -> None:
+        async with self._storing_alone:
+            member.shard = await self._store(member.blob, gradient, [member])
+
     async def _store(self, blob: Blob, data: Buffer, members: list[Member]) -> tuple[str, ...]:
         serials = tuple(dict.fromkeys(member.serial for member in members))
         turn = members[0].version // ROUNDS_A_TURN
         # A server that is cut off would otherwise offer a replica to every other in turn.
         async with self._watch.declining("not-ready", lambda: not self._is_in_touch()):
+            await self._log.until(lambda: not self.are_rounds_behind)
             return await self._replicas.keep_gradient(blob, data, serials, turn)
 
     def _copy(self, gradient: Buffer) -> Buffer:
@@ -155,14 +187,15 @@ class Groups:
         def is_over() -> bool:
             return self._state.is_over(member.step)
 
-        expires_s = member.lease.expires_s
-        await self._changed.until(lambda: member.goes_alone or is_over(), (expires_s - now_s()) / 2)
+        expires_s, ready_by_s = member.lease.expires_s, self._ready_by_s(member)
+        await self._changed.until(lambda: member.goes_alone or is_over(), ready_by_s - now_s())
+        await self._changed.until(lambda: member not in self._in_turn(), expires_s - now_s())
         member.goes_alone = True
         await self._changed.until(lambda: not member.is_in_a_group)
         try:
             if not is_over():
                 async with asyncio.timeout_at(expires_s):
-                    member.shard = await self._store(member.blob, member.gradient, [member])
+                    await self._store_alone(member, member.gradient)
         except DeclinedError as declined:
             member.reason = declined.reason
         except TimeoutError:
@@ -191,16 +224,21 @@ class Groups:
 
     async def _keep_grouping(self) -> None:
         while True:
-            await self._changed.until(self._in_turn)
+            await self._changed.until(lambda: not self.are_rounds_behind and self._in_turn())
             members = self._in_turn()
             is_full = len(members) >= min(self._usual_members, self._most_waiting // 2)
-            is_due = now_s() >= min(member.voted_s for member in members) + self._growing_s
+            is_due = any(
+                now_s() >= min(each.voted_s + self.growing_s, self._ready_by_s(each))
+                for each in members
+            )
             if not (is_full or is_due) and self._is_busy():
-                await asyncio.sleep(self._growing_s / _LOOKS)
+                await asyncio.sleep(self.growing_s / _LOOKS)
                 continue
             members = self._savable_together(members)
             if len(members) > 1:
+                self._is_under_way = True
                 await self._save_together(members)
+                self._is_under_way = False
             else:
                 members[0].goes_alone = True
             self._changed.notify()
@@ -226,16 +264,20 @@ class Groups:
 
     async def _save_together(self, members: list[Member]) -> None:
         leases = [member.lease for member in members]
+        first_to_end = min(members, key=lambda each: each.lease.expires_s)
         for member in members:
             member.is_in_a_group = True
         try:
-            async with asyncio.timeout_at(min(lease.expires_s for lease in leases)):
+            async with (deadline := asyncio.timeout_at(first_to_end.lease.expires_s)):
                 group = await self._stored(members)
         except (DeclinedError, OSError, MemoryError):  # `TimeoutError` is an `OSError`
-            for member in members:  # as a revoked certificate fails every group that it is in
+            # A revoked certificate fails every group that it is in, and nobody says whose it is.
+            for member in [first_to_end] if deadline.expired() else members:
                 member.goes_alone = True
         else:
             await self._proposals.save_group(leases, group)
+            for member in members:  # if it is void, the log may take no other group in time either
+                member.goes_alone |= now_s() >= self._ready_by_s(member)
         for member in members:
             member.is_in_a_group, hospital = False, member.step.hospital
             is_untrained = self._state.accounts[hospital].batches.needs(member.lease.step.batch)

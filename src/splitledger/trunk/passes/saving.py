@@ -34,7 +34,8 @@ class Saving:
         self, granted: Granted, step: Step, served: Served, gradients: Gradients, norm: float
     ) -> Kept:
         lease, blob = Lease(step, granted.expires_s), self.named(step, gradients)
-        member = Member(lease, blob, granted.channel.peer_serial, served.version)
+        halfway_s = (granted.claim.granted_s + granted.expires_s) / 2
+        member = Member(lease, halfway_s, blob, granted.channel.peer_serial, served.version)
         await self._groups.keep(member, gradients.of_trunk)
         return Kept(served.version, served.steps, norm, member)
 
