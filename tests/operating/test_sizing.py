@@ -12,8 +12,10 @@ from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import MEMBERS, Job, load_job
 from splitledger.hospital.process import own_in_flight
 from splitledger.operations import sizing
-from splitledger.operations.provision import provision
+from splitledger.operations.provision import provision, tried
 from splitledger.operations.sizing import Needs, Sizing
+from splitledger.protocol.budget import bytes_for_passes
+from splitledger.protocol.groups import bytes_for_groups, spared_by_passes
 from splitledger.protocol.models import TrunkSizes
 from splitledger.protocol.timetable import Means, offer
 from splitledger.trunk import capacity
@@ -64,6 +66,20 @@ def test_a_pass_has_the_fewest_threads_that_fit_the_memory(gib: int, threads: in
     assert 3 * job.trunk_memory_mib + 294 * job.open_steps < gib << 10
     assert job.usual_lease_s > 60 / threads
     assert job.timing_of_nodes.reclaim_s > 4 / threads > UNEVEN.timing_of_nodes.reclaim_s
+
+
+def test_steps_that_wait_for_a_shared_sum_have_places_in_flight() -> None:
+    lone, shared = (Needs(TrunkSizes(300 * MIB, mib * MIB, 0), 5 * MIB, MIB) for mib in (6, 90))
+    chosen = [choose(UNEVEN, needs, 32, 128, True).in_flight for needs in (lone, shared)]
+    assert chosen == [6, 20]
+
+
+def test_a_large_server_has_memory_for_groups_though_it_lacks_some_for_its_credits() -> None:
+    job, sizes = choose(ALLIANCE, RESNET, 64, 240, False), RESNET.trunk
+    for_passes = bytes_for_passes(job.trunk_memory_mib << 20, sizes.pass_bytes, sizes.weights_bytes)
+    spare_bytes = spared_by_passes(for_passes, sizes.pass_bytes, credits=1000)
+    assert bytes_for_groups(job, sizes.weights_bytes, spare_bytes) >= 7 * sizes.weights_bytes
+    assert spared_by_passes(15 * sizes.pass_bytes, sizes.pass_bytes, credits=16) == 0
 
 
 def test_what_a_job_sets_is_obeyed() -> None:
@@ -126,3 +142,12 @@ def test_kits_keep_their_choices_and_a_server_minds_its_own_memory(
     monkeypatch.setattr(capacity, "usable_memory_bytes", lambda: 3 << 30)
     own_mib = capacity.own_budget_mib(job, folder.kit("trunk-0").node("trunk-0"), SMALL.trunk)
     assert 512 < own_mib < 1536 < job.trunk_memory_mib
+
+
+@pytest.mark.parametrize(("disks", "is_told"), [("", True), ("disks.history_mib = 2048", False)])
+def test_the_operator_is_told_of_a_history_that_nothing_bounds(
+    disks: str, is_told: bool, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    (path := tmp_path / "job.toml").write_text(f"studies = [3_200_000]\n{disks}")
+    tried(load_job(path), path, None, is_new=True)  # as `provision` and `submit` do
+    assert ("grows to about 5." in caplog.text and "`history_mib`" in caplog.text) == is_told

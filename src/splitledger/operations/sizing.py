@@ -4,7 +4,8 @@ All follows from how many passes are computed at once. One for each core is the 
 each pass takes memory, and makes the others staler. So a long pass gets the fewest threads with
 which the passes fit the memory, the job's length and the hospitals. Then:
 
-- the hospitals together keep twice as many steps in flight, each in proportion to its size;
+- the hospitals together keep twice as many steps in flight, each in proportion to its size, or
+  more if so many steps wait to share a sum;
 - a round has at least half as many steps, or the rounds could not keep up;
 - a server's budget holds twice as many passes as the server computes, if its memory allows.
 
@@ -23,7 +24,7 @@ from splitledger.config.chosen import MOST_IN_FLIGHT, Chosen, Machine, left_open
 from splitledger.config.job import USUAL_IN_FLIGHT, USUAL_MEMORY_MIB, Job
 from splitledger.config.network import STAND_IN
 from splitledger.process import NODE_BYTES
-from splitledger.protocol.groups import bytes_for_groups
+from splitledger.protocol.groups import bytes_for_groups, usual_members
 from splitledger.protocol.models import TrunkSizes
 from splitledger.protocol.timetable import FEWEST_RUNNING
 from splitledger.trunk.capacity import FEWEST_PASSES, budget_mib_for, passes_within
@@ -32,6 +33,7 @@ _BYTES_A_THREAD = 128 << 20  # of a pass's activations. With less, threads mostl
 _MOST_THREADS_FOR_FRESHNESS = 8  # beyond which a pass hardly gets quicker
 _S_A_GIB = 32  # of activations, on one core: twice what ViT-B/16 takes, and ResNet-50 far less
 _STEPS_A_PASS = 750  # of the job, for each pass at once. With fewer, accuracy falls fast.
+_STEPS_A_WAITING = 150  # of the job, for each step that waits for a group
 _SPARE_PASSES = 1 / 8  # of those that compute: they wait for a head, or for their replicas
 _HOSPITAL_SLACK = 1.5  # for what its layers' backward passes hold, beyond what a step keeps
 _NETWORKS_AT_A_HOSPITAL = 2  # it builds the trunk too, and then its secret bottom
@@ -117,7 +119,8 @@ class Sizing:
         job = self._with(self._job, Chosen(threads_a_pass=threads))
         held = job.trunk_servers * max(FEWEST_PASSES, self._passes_that_fit(job))
         passes = min(job.numerics.passes_at_once(self._all_cores), self._bearable_passes(), held)
-        in_flight = max(USUAL_IN_FLIGHT, math.ceil(2 * passes * self._largest_share))
+        open_steps = passes + max(passes, self._waiting_steps(job))
+        in_flight = max(USUAL_IN_FLIGHT, math.ceil(open_steps * self._largest_share))
         may_grow = self._is_long and job.training.staleness_steps is None
         chosen = Chosen(
             threads_a_pass=threads,
@@ -125,6 +128,12 @@ class Sizing:
             round_steps=passes // 2 if may_grow and passes // 2 > job.round_steps else None,
         )
         return self._with(job, chosen)
+
+    def _waiting_steps(self, job: Job) -> int:
+        """Returns how many steps wait for their groups at all servers. Each keeps its place."""
+        members = usual_members(job, self._needs.trunk.weights_bytes)
+        waiting = job.trunk_servers * members if members > 1 else 0
+        return min(waiting, job.total_steps // _STEPS_A_WAITING)
 
     def _with(self, job: Job, chosen: Chosen) -> Job:
         job = job.with_chosen(only(self._open, chosen))
