@@ -6,6 +6,10 @@ The hospital is at one end of a path (`paths.py`), and four trunk servers with t
 the other. The contestants take turns. `moving:N` only moves bytes, on N connections.
 `flare`, `flower` and `torch-rpc` are the other frameworks, with words as in `python -m benchmarks`.
 
+`--neighbours 2` adds so many smaller hospitals, with 42% of the large one's steps between them,
+as at its server in the main job. Only one server can then be reached, so all share its link.
+`splitledger:FOLDER` takes a checkout that has been built.
+
 `--shrink 4` divides the link's speed, the kernel's buffers and the batch by four. A payload then
 takes as long as before, and a window is as small against the path, but fewer cores are needed.
 """
@@ -32,8 +36,9 @@ from splitledger.allocator import preloading_tcmalloc
 from splitledger.config.job import USUAL_BATCH_SIZE
 from splitledger.config.node import load_node
 
-SERVERS = 4
+SERVERS, FIRST_PORT = 4, 7443
 STARTING_S = 120
+STUDIES, NEIGHBOURS_STUDIES = 1_800_000, 760_000
 CORE = [f"{role}-{number}" for role in ("trunk", "ledger") for number in range(SERVERS)]
 PROGRAM = [sys.executable, "-m", "splitledger"]
 
@@ -63,8 +68,9 @@ def move(ends: Ends, home: Path, connections: str, given: argparse.Namespace) ->
 
 
 def provide_kits(home: Path, source: str, given: argparse.Namespace) -> None:
+    studies = [STUDIES, *(NEIGHBOURS_STUDIES // given.neighbours for _ in range(given.neighbours))]
     (home / "job.toml").write_text(
-        f"studies = [1_800_000]\ntrunk_servers = {SERVERS}\nin_flight = {given.in_flight}\n"
+        f"studies = {studies}\ntrunk_servers = {SERVERS}\nin_flight = {given.in_flight}\n"
         f"batch_size = {USUAL_BATCH_SIZE // given.shrink}\n"
     )
     lines = ['job = "job.toml"', "[hosts]", *(f'{name} = "{SERVERS_HOST}"' for name in CORE)]
@@ -106,8 +112,12 @@ def train_with(module: str, ends: Ends, home: Path, words: str, given: argparse.
 
 
 def train(ends: Ends, home: Path, version: str, given: argparse.Namespace) -> str:
-    source, trace = str((source_of(version) if version else ROOT) / "src"), home / "steps.jsonl"
+    source = str((source_of(version) if version else ROOT) / "src")
+    traces = [home / f"steps-{number}.jsonl" for number in range(1 + given.neighbours)]
     provide_kits(home, source, given)
+    if given.neighbours:
+        rule = f"ip rule add ipproto tcp dport {FIRST_PORT + 1}-{FIRST_PORT + SERVERS} unreachable"
+        subprocess.run([*ends.hospital, *rule.split()], check=True)
 
     def start(end: list[str], name: str, **variables: str) -> None:
         command = [*end, *PROGRAM, "start", str(home / "alliance/kits" / name)]
@@ -118,11 +128,15 @@ def train(ends: Ends, home: Path, version: str, given: argparse.Namespace) -> st
         for name in CORE:
             start(ends.servers, name, PYTHONPATH=source)
         traced = f"{source}:{ROOT / 'benchmarks/trace'}"
-        start(ends.hospital, "hospital-0", PYTHONPATH=traced, BENCHMARK_TRACE=str(trace))
-        until_written(trace, home / "hospital-0.log")
+        for number, trace in enumerate(traces):
+            start(
+                ends.hospital, f"hospital-{number}", PYTHONPATH=traced, BENCHMARK_TRACE=str(trace)
+            )
+        until_written(traces[0], home / "hospital-0.log")
         time.sleep(waits.WARMING_S + given.seconds)
-    refused = (home / "hospital-0.log").read_text().count(" is refused: ")
-    return f"{waits.in_one_line(trace)}; {refused} refused"
+    refused = sum(log.read_text().count(" is refused: ") for log in home.glob("hospital-*.log"))
+    beside = sum(waits.steps_per_s(waits.warm_steps(each)) for each in traces[1:] if each.exists())
+    return f"{waits.in_one_line(traces[0])}; {refused} refused; {beside:.2f} steps/s beside it"
 
 
 def main() -> None:
@@ -132,6 +146,7 @@ def main() -> None:
     for name, value in dataclasses.asdict(usual).items():
         parser.add_argument(f"--{name.replace('_', '-')}", type=type(value), default=value)
     parser.add_argument("--in-flight", type=int, default=4)
+    parser.add_argument("--neighbours", type=int, default=0)
     parser.add_argument("--seconds", type=float, default=20)
     parser.add_argument("--repeats", type=int, default=3)
     given = parser.parse_args()

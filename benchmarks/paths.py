@@ -1,25 +1,24 @@
 """A long path between two network namespaces of one machine, across which TCP behaves as it would.
 
-Each namespace has a TUN device. One process for each direction reads packets from one device, holds
-them for as long as a link with a queue and a delay would, and writes them to the other device. So
-it needs root and iproute2, but no netem.
+Each namespace has a TUN device. One process for each direction, `wire.c`, reads packets from one
+device, holds them for as long as a link with a queue and a delay would, and writes them to the
+other device. So it needs root, iproute2 and a C compiler, but no netem.
 
 Unless packets are to be lost, the kernel hands over many packets as one. TCP still counts each of
-them, and a process in Python can then carry gigabits a second.
+them, and one process can then carry ten gigabits a second.
 """
 
-import collections
 import contextlib
 import fcntl
 import multiprocessing
 import os
-import random
-import select
 import struct
 import subprocess
-import time
 from collections.abc import Iterator
 from dataclasses import dataclass
+from pathlib import Path
+
+from splitledger.memory_files import memory_file
 
 HOSPITAL_HOST = "192.0.2.1"
 SERVERS_HOST = "192.0.2.2"
@@ -28,8 +27,6 @@ SERVERS_HOST = "192.0.2.2"
 _TUNSETIFF, _TUNSETOFFLOAD = 0x400454CA, 0x400454D0
 _IFF_TUN, _IFF_TAP, _IFF_NO_PI, _IFF_VNET_HDR = 0x1, 0x2, 0x1000, 0x4000
 _TUN_F_CSUM, _TUN_F_TSO4 = 0x1, 0x2
-_OFFLOAD = struct.Struct("4xH4x")  # precedes each packet, with the size of its segments
-_HEADER_BYTES = 52  # of IP and TCP, for each segment
 _SEND_BUFFER_BYTES, _RECEIVE_BUFFER_BYTES = 4 << 20, 6 << 20  # the most that Linux tunes them to
 
 
@@ -111,24 +108,12 @@ def new_device(name: str, path: NetworkPath, is_ethernet: bool = False) -> int:
 
 def carry(source: int, sink: int, path: NetworkPath) -> None:
     """Carries one direction of the link, without end."""
+    program = memory_file("wire")
+    compiling = ["cc", "-O2", "-o", f"/proc/self/fd/{program}", Path(__file__).with_name("wire.c")]
+    subprocess.run(compiling, check=True, pass_fds=[program])
     os.nice(-10)  # a wire does not wait for the processor
-    on_the_way = collections.deque[tuple[float, bytes]]()
-    delay_s, queue_s, free_s = path.round_trip_ms / 2000, path.queue_ms / 1000, 0.0
-    while True:
-        wait_s = max(0.0, on_the_way[0][0] - time.monotonic()) if on_the_way else None
-        select.select([source], [], [], wait_s)
-        with contextlib.suppress(BlockingIOError):
-            for _ in range(64):
-                packet, now_s = os.read(source, 1 << 17), time.monotonic()
-                if free_s - now_s <= queue_s and 100 * random.random() >= path.loss_percent:
-                    free_s = max(free_s, now_s) + _wire_bytes(packet) / path.bytes_s
-                    on_the_way.append((free_s + delay_s, packet))
-        while on_the_way and on_the_way[0][0] <= time.monotonic():
-            os.write(sink, on_the_way.popleft()[1])
-
-
-def _wire_bytes(packet: bytes) -> int:
-    """Counts the headers that each of the packet's segments would have on a real link."""
-    [segment_bytes], size_bytes = _OFFLOAD.unpack_from(packet), len(packet) - _OFFLOAD.size
-    further_segments = (size_bytes - _HEADER_BYTES - 1) // segment_bytes if segment_bytes else 0
-    return int(size_bytes + further_segments * _HEADER_BYTES)
+    for device in source, sink:
+        os.set_inheritable(device, True)
+    times_s = path.round_trip_ms / 2000, path.queue_ms / 1000
+    words = source, sink, path.bytes_s, *times_s, path.loss_percent / 100
+    os.execv(f"/proc/self/fd/{program}", ["wire", *map(str, words)])

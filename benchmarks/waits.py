@@ -12,19 +12,30 @@ from pathlib import Path
 
 WARMING_S = 12
 
+Times = dict[str, float]
 
-def in_one_line(trace: Path) -> str:
-    """Returns the speed, and the mean time until each point from the point before."""
+
+def warm_steps(trace: Path) -> list[Times]:
+    """Returns the last step of the start, and all after it."""
     steps = [json.loads(line) for line in trace.read_text().splitlines()]
     warm_s = min(steps[0].values()) + WARMING_S
-    ends_s = [max(step.values()) for step in steps]
-    first = max(0, sum(end_s <= warm_s for end_s in ends_s) - 1)
-    stages = []
+    return steps[max(0, sum(max(step.values()) <= warm_s for step in steps) - 1) :]
+
+
+def steps_per_s(steps: list[Times]) -> float:
+    return (len(steps) - 1) / (max(steps[-1].values()) - max(steps[0].values()) or 1)
+
+
+def in_one_line(trace: Path) -> str:
+    """Returns the speed, a step's time, and the mean time until each point from the one before."""
+    steps, stages = warm_steps(trace), []
     for before, point in itertools.pairwise(max(steps, key=len)):
-        took_s = [s[point] - s[before] for s in steps[first:] if point in s and before in s]
+        took_s = [s[point] - s[before] for s in steps if point in s and before in s]
         stages.append(f"{point} {1000 * statistics.mean(took_s):.0f}")
-    steps_per_s = (len(steps) - 1 - first) / (ends_s[-1] - ends_s[first])
-    return f"{steps_per_s:.2f} steps/s; ms until {', '.join(stages)}"
+    whole_ms = sorted(1000 * (max(step.values()) - min(step.values())) for step in steps)
+    p50, p99 = (whole_ms[len(whole_ms) * share // 100] for share in (50, 99))
+    speed = f"{steps_per_s(steps):.2f} steps/s; p50 {p50:.0f} ms, p99 {p99:.0f} ms"
+    return f"{speed}; ms until {', '.join(stages)}"
 
 
 if __name__ == "__main__":

@@ -139,7 +139,7 @@ def each_role_keeps_to_its_own(kits: Kits, is_bare: bool) -> None:
     blob, lists = Blob.gradient(THEIRS.id, DIGEST), Authorities(kits.root / "authorities").revoked()
     own_openings = {
         "hospital-1": [
-            *(m.Ask(TICKET, 0), m.Stripe(TICKET, 0), m.Listen(TICKET, 0)),
+            *(m.Ask(TICKET, 0), m.Lane(0, True), m.Lane(0, False)),
             *(m.Recompute(0, 1, False), m.Follow(0, 0, DIGEST)),
         ],
         "trunk-0": [

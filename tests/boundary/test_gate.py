@@ -106,8 +106,10 @@ OF_LABELS = {
 
 async def upload(boundary: Boundary, cut: Cut, channel: mock.AsyncMock) -> None:
     """To a server that grants everything."""
-    channel.receive_any.return_value = mock.Mock(Grant, stripes=0)
-    boundary.lanes.dial = lambda _: contextlib.nullcontext(channel)
+    channel.receive_any.return_value = Grant()
+    channel.bear = mock.Mock()
+    boundary.lanes.up = lambda *_: None
+    boundary.lanes.dial = lambda *_: contextlib.nullcontext(channel)
     async with boundary.exchange("trunk-0", 1) as exchange:
         await exchange.ask(Recompute(0, 1, backward=False))
         await exchange.upload(Parcel.of(bytes(cut.activation_bytes)))

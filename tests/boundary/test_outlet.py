@@ -29,9 +29,9 @@ from splitledger.protocol.messages import (
     Activations,
     Ask,
     Failure,
+    Lane,
     Log,
     Propose,
-    Stripe,
     Submission,
     Ticket,
     Vote,
@@ -59,7 +59,7 @@ class Witness:
     async def send(self, message, payload=b"") -> None:
         self.events.append(message)
 
-    def pace(self, *limits) -> None:
+    def bear(self, queue_s) -> None:
         pass
 
     async def receive(self, expected=None) -> None:
@@ -83,8 +83,8 @@ def outlet(witness: Witness) -> Outlet:
         (Vote(STEP, 0, 0, bytes(16), b"seventeen bytes.."), None),
         (Vote(STEP, 0, 0.693, bytes(16), bytes(16)), None),
         (Ask(TICKET, 2**40), None),
-        (Ask(TICKET, 0, stripes=9), None),
-        (Stripe(TICKET, 0), bytes(8)),
+        (Lane(2**40, True), None),
+        (Lane(0, True), bytes(8)),
         (Activations(0, Submission(STEP, 0, b"a signature has 64 bytes")), bytes(8)),
         (Propose(Join(NAME, 1, bytes(16), (), Voucher(bytes(32), b"Mrs Jones", b""))), None),
         (Activations(0, Submission(SMUGGLED, 0)), bytes(8)),

@@ -9,13 +9,13 @@ from pathlib import Path
 
 import pytest
 
-from splitledger.audit.egress import summarise_all
+from splitledger.audit.egress import Summary, Total, summarise_all
 from splitledger.concurrency import Waits
-from splitledger.hospital.egress import EgressFile, anchor_path, read_record
+from splitledger.hospital.egress import EgressFile, End, Line, anchor_path, read_record
 from splitledger.hospital.gauges import write_metrics
 from splitledger.hospital.history_file import HistoryFile
 from splitledger.jobs.folders import folder_of, lay_out
-from splitledger.protocol.ports import Departure
+from splitledger.protocol.ports import PART, Departure
 from tests.boundary.test_gate import SAFE, SITE, real, site  # noqa: F401
 from tests.clusters import splitledger
 
@@ -66,6 +66,18 @@ def send(site, config, *numbers: int) -> None:
     for number in numbers:
         with contextlib.closing(EgressFile(config.egress_path, secret, Waits())) as record:
             asyncio.run(record.note(sent(number)))
+
+
+@pytest.mark.parametrize(("sizes", "is_sound"), [((2, 4), True), ((4, 2), False), ((2, 8), False)])
+def test_the_parts_of_activations_count_once_and_must_grow(sizes, is_sound) -> None:
+    summary, torn = Summary(), sent(1)._replace(kind=PART, size_bytes=3)
+    parts = [sent(0)._replace(kind=PART, size_bytes=size) for size in sizes]
+    for departure in parts[0], torn, parts[1], sent(0):
+        summary.add_up(Line(0.0, departure, End()))
+    assert (not summary.problems) == is_sound
+    assert summary.by_type == {"Activations": Total(2, 11)} and summary.by_peer["trunk-0"] == Total(
+        2, 11
+    )
 
 
 @pytest.mark.parametrize("lost", ["egress", "."])

@@ -85,9 +85,8 @@ class RealBench:
         with socket.create_server(("127.0.0.1", 0)) as probe:
             port = probe.getsockname()[1]
         credentials = self.authorities.issue(SERVER, self.folder / SERVER)
-        serving = asyncio.create_task(
-            TlsNetwork(credentials, {}, f"127.0.0.1:{port}").serve(handler)
-        )
+        self.server = TlsNetwork(credentials, {}, f"127.0.0.1:{port}")
+        serving = asyncio.create_task(self.server.serve(handler))
         self.fix()
         async with await asyncio.start_server(
             functools.partial(self._relay, port), "127.0.0.1"
@@ -172,9 +171,8 @@ class FakeBench:
 
     @contextlib.asynccontextmanager
     async def served_by(self, handler: Handler) -> AsyncIterator[Network]:
-        serving = self._server.create_task(
-            FakeNetwork(self._wires, self._server, []).serve(handler)
-        )
+        self.server = FakeNetwork(self._wires, self._server, [])
+        serving = self._server.create_task(self.server.serve(handler))
         await asyncio.sleep(0.01)
         yield FakeNetwork(self._wires, self._process, [self._server.name])
         assert not serving.done()

@@ -5,12 +5,11 @@ import contextlib
 import socket
 import struct
 from pathlib import Path
-from unittest import mock
 
 import pytest
 
 from splitledger.concurrency import now_s
-from splitledger.config.timing import KEEPALIVE_S, RETRY_REJECTED_S, timing
+from splitledger.config.timing import RETRY_REJECTED_S, timing
 from splitledger.identity.authorities import Authorities
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import (
@@ -68,46 +67,6 @@ async def test_a_caller_that_is_slow_to_open_does_not_blame_its_peer(bench: Benc
         await asyncio.sleep(1.1 * timing().silence_s)
         await channel.send(Content())
         await channel.receive(Content)
-
-
-@pytest.fixture
-def _as_if_far(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("splitledger.transport.tuning.is_local", lambda _: False)
-
-
-@pytest.mark.usefixtures("_as_if_far")
-@on_real
-async def test_a_paced_payload_takes_its_time(bench: Bench) -> None:
-    async with bench.served_by(echo) as network, network.dial(SERVER) as channel:
-        channel.pace(len(BULK))
-        began_s = now_s()
-        await channel.send(Content(), BULK)
-        await channel.receive(Content)
-        assert now_s() - began_s > 0.5  # no load on this machine can make it quicker
-
-
-@pytest.mark.usefixtures("_as_if_far")
-@on_real
-async def test_a_pace_ends_with_its_conversation(bench: Bench) -> None:
-    async with bench.served_by(echo) as network:
-        async with network.dial(SERVER) as channel:
-            channel.pace(1000)  # at which the next conversation would take over an hour
-        assert await asyncio.wait_for(echoed(network, BULK), 60) == CLIENT.encode() + BULK
-
-
-@on_real
-async def test_only_a_lane_has_keepalives_after_its_conversation(bench: Bench) -> None:
-    async def is_kept_warm(purpose: str) -> bool:
-        async with network.dial(SERVER, purpose) as channel:
-            await channel.send(Content())
-            await channel.receive(Content)
-            await channel.receive_payload()
-        with mock.patch.object(channel, "_send_keepalive") as keepalive:
-            await asyncio.sleep(3 * KEEPALIVE_S)
-        return keepalive.called
-
-    async with bench.served_by(echo) as network:
-        assert await is_kept_warm("upload 0") and not await is_kept_warm("")
 
 
 @on_both

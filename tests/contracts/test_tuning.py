@@ -1,5 +1,6 @@
 """A connection keeps its host's congestion control, and only our own pace spares it BBR's pause."""
 
+import math
 import socket
 
 import pytest
@@ -22,7 +23,7 @@ class Watched(socket.socket):
     [
         (b"bbr", 10**6, 0.7, True),
         (b"bbr", 10**6, 2.0, False),  # as if the kernel went at a third of our pace
-        (b"bbr", 0, 0.7, False),
+        (b"bbr", math.inf, 0.7, False),
         (b"reno", 10**6, 0.7, False),
     ],
 )
@@ -36,6 +37,6 @@ def test_bbr_starts_afresh_only_at_our_pace(monkeypatch, algorithm, bytes_s, sha
         except OSError:
             pytest.skip("this kernel does not offer that algorithm")
         plain.connect(listener.getsockname())
-        tuning.Tuning(plain).limit_rate(bytes_s)
+        tuning.Tuning(plain).limit_rate(bytes_s, bytes_s)
         assert plain.chosen[1:] == ((b"reno", b"bbr") if is_renewed else ())
         assert plain.getsockopt(*CONGESTION, 16).rstrip(b"\0") == algorithm

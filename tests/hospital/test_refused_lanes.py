@@ -1,4 +1,4 @@
-"""A lane that the hospital's own policy refuses leaves no traceback in its log."""
+"""A lane that the hospital's own policy refuses leaves no traceback, and holds up no step."""
 
 import asyncio
 import contextlib
@@ -8,42 +8,24 @@ from unittest import mock
 import pytest
 
 from splitledger.errors import AgainstPolicyError, BadInputError
-from splitledger.hospital.stripes import Lanes
+from splitledger.hospital.lanes import Lanes
+from tests.simulation.pools import FakePool
 
 
-def test_the_refusal_of_a_lane_is_not_left_unread():
+@pytest.mark.parametrize("error", [AgainstPolicyError, BadInputError, OSError])
+def test_the_step_that_awaits_a_refused_lane_goes_on_without_it(error):
+    """Its own message then meets the refusal."""
     network = mock.Mock(dial=lambda *_: contextlib.nullcontext(mock.Mock()))
-    refused, unread = mock.AsyncMock(side_effect=AgainstPolicyError), []
-    striping = mock.Mock(server="trunk-0", ticket=bytes(16), stripes=2)
+    network.outgoing, unread = lambda: FakePool(mock.Mock()), []
 
-    async def refused_later():
-        for _ in range(10):  # turns of the loop, in which the lanes are refused
-            await asyncio.sleep(0)
-        raise AgainstPolicyError
-
-    async def download():
-        lanes = Lanes(network, refused, 64)
-        with contextlib.suppress(AgainstPolicyError):
-            await lanes.download(striping, memoryview(bytes(8)), mock.AsyncMock(), refused_later)
+    async def upload():
+        lanes = Lanes(network, mock.AsyncMock(side_effect=error))
+        opened = lanes.up(mock.Mock(peer="trunk-0", is_local=False), 0, 16 << 20)
+        assert not await asyncio.wait_for(opened.is_usable(), 10)
         await lanes.aclose()
 
     with asyncio.Runner() as runner:
         runner.get_loop().set_exception_handler(lambda _, told: unread.append(told["message"]))
-        runner.run(download())
+        runner.run(upload())
         gc.collect()
     assert not unread
-
-
-@pytest.mark.parametrize("error", [AgainstPolicyError, BadInputError, OSError])
-def test_the_step_that_awaits_a_lane_gets_its_error(error):
-    network = mock.Mock(dial=lambda *_: contextlib.nullcontext(mock.Mock()))
-    lanes = Lanes(network, mock.AsyncMock(side_effect=error), 64)
-    striping = mock.Mock(server="trunk-0", ticket=bytes(16), stripes=2)
-
-    async def give_up():
-        for _ in range(100):  # turns of the loop
-            await asyncio.sleep(0)
-        raise AssertionError("the step has not heard of the error")
-
-    with pytest.raises(error):
-        asyncio.run(lanes.download(striping, memoryview(bytes(8)), mock.AsyncMock(), give_up))

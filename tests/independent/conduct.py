@@ -25,9 +25,9 @@ RSS_SLACK_MIB = 256  # versions, sums and kernels, none of which grow with the l
 _STEP = r"\[\[H N N\] N\]"
 _STEPS = rf"\[({_STEP} ?){{0,64}}\]"
 _SAYINGS = re.compile(
-    rf"\[(Ask \[N N\] N N N N N|Recompute N N (True|False) (None|D) (True|False)"
-    rf"|Activations N (None|\[{_STEP} N S\])"
-    rf"|FeatureGradient None N|Vote {_STEP} N N D D S"
+    rf"\[(Ask \[N N\] N N N N|Recompute N N (True|False) (None|D) (True|False)"
+    rf"|Activations N (None|\[{_STEP} N S\]) None"
+    rf"|FeatureGradient None|Vote {_STEP} N N D D S"
     r"|Follow N N D (True|False)|AskRevoked \[N N N\]|AskSnapshots|Failure R"
     r"|Propose \[SettledPart N H N D (None|D) S D\] \[N D\] False"
     rf"|Propose \[(Refuse {_STEP} R|Part N H N D (None|D)|Waive H N (None|N) N"
@@ -158,8 +158,6 @@ def numbers(evidence: Evidence, *_):
         for ask in life.frames("sent", "Ask"):
             if ask["message"][1][0] not in incarnations:
                 yield f"{life.node} has a ticket of no incarnation of its own"
-            if ask["message"][6] > 8:
-                yield f"{life.node} asked for {ask['message'][6]} stripes"
             lease_s = ask["message"][4]
             if not (lease_s == math.ceil(job.lease_s) if job.lease_s else 10 <= lease_s <= 3600):
                 yield f"{life.node} asked for a lease of {lease_s} s"

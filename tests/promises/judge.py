@@ -23,7 +23,7 @@ TIMED = {*GAPS_S, "C4", "C6", "C7", "L3", "L5", "L18", "L19", "L20"}  # each ask
 LOSSES = ("wipe", "rollback", "damage", "rewind", "stranded", "scratch", "destroy")
 SMALL = {
     "Ask",
-    "Listen",
+    "Lane",
     "Recompute",
     "Vote",
     "Follow",
@@ -35,6 +35,16 @@ SMALL = {
     "SiteNotice",
     "Failure",
 }
+
+
+def recorded_bytes(lines):
+    """A line for a part of a step's activations has their size so far, and so has their last."""
+    total, so_far = 0, {}
+    for _, peer, kind, step, size in lines:
+        total += size - (so_far.pop((peer, step), 0) if kind.startswith("Activations") else 0)
+        if kind == "ActivationsPart":
+            so_far[peer, step] = size
+    return total
 
 
 def judge(record):
@@ -307,7 +317,7 @@ def boundary(job):
                 5 << 10
                 if kind in SMALL
                 else job.job["cut_bytes"]
-                if kind in ("Activations", "FeatureGradient")
+                if kind in ("Activations", "ActivationsPart", "FeatureGradient")
                 else -1
             )
             yield (
@@ -834,8 +844,10 @@ def whole_run(record):
             for key in ("egress", "egress_of_commands")  # if they were given on that machine
             for line in job.get(key, {}).get(name, ())
         ]
-        explained = sum(1.2 * line[4] + 1500 for line in lines) + 20_000 * (
-            record["ended"] - record["began"]
+        explained = (
+            1.2 * recorded_bytes(lines)
+            + 1500 * len(lines)
+            + 20_000 * (record["ended"] - record["began"])
         )  # headers, acknowledgements and keepalives
         yield (
             "B3",

@@ -1,4 +1,4 @@
-"""A scenario in which the hospitals are far away, so that their payloads travel in stripes."""
+"""A scenario in which the hospitals are far away, so that their payloads travel in pieces."""
 
 import collections
 import multiprocessing
@@ -38,8 +38,8 @@ def traffic(machine):
     return found
 
 
-def striped_server(rig, hospital):
-    """Returns a server with which the hospital exchanges stripes within a minute, or None.
+def server_with_lanes(rig, hospital):
+    """Returns a server with which the hospital exchanges pieces within a minute, or None.
 
     Whole payloads go up and down one connection in turn. So a connection is a lane if it carries
     more than a payload in one direction, and next to nothing in the other.
@@ -60,7 +60,7 @@ def striped_server(rig, hospital):
 
 
 def long_link(rig):
-    """Both hospitals have a round trip of 80 ms. Each end fails while stripes are on their way.
+    """Both hospitals have a round trip of 80 ms. Each end fails while pieces are on their way.
 
     Random faults and a blackout follow.
     """
@@ -77,8 +77,8 @@ def long_link(rig):
 
     def server_of(hospital, when):
         rig.wait_for("L4", f"{hospital} to train {when}", trains_again(rig, [hospital]))
-        server = striped_server(rig, hospital)
-        rig.see("L12", server, f"{hospital} uses no stripes {when}")
+        server = server_with_lanes(rig, hospital)
+        rig.see("L12", server, f"{hospital} uses no lanes {when}")
         return server or rig.servers[0]
 
     when = "before any fault"

@@ -7,6 +7,7 @@ import time
 
 from tests.promises.enrolment import EPSILON, PROTECTED
 from tests.promises.faults import Faults
+from tests.promises.judge import recorded_bytes
 from tests.promises.one_ledger import wait_until_finished, wait_until_training
 from tests.promises.rig import STILL_S, until
 from tests.promises.scenarios import answer, finish_queue
@@ -114,7 +115,7 @@ def compare_links(rig):
     """
     for name in rig.hospitals:
         carried = rig.machines[name].sent_bytes()
-        recorded = sum(line[4] for job in rig.record["jobs"] for line in rig.egress(name, job))
+        recorded = sum(recorded_bytes(rig.egress(name, job)) for job in rig.record["jobs"])
         said = f"{name}'s link carried {carried:,} bytes, and its record has {recorded:,}"
         rig.see("B3", carried <= 1.1 * recorded, said)
 

@@ -61,7 +61,7 @@ def build_large(setting):
 
 
 def build_wide(setting):
-    # It has 2 MiB of activations in a step, which is enough for four stripes.
+    # It has 2 MiB of activations in a step, which is enough for four lanes.
     network = build(setting)
     bottom = nn.Sequential(nn.Conv2d(1, 64, 3, 1, 1), nn.BatchNorm2d(64), nn.ReLU())
     trunk = nn.Sequential(nn.Conv2d(64, 4, 2, 2), *network.trunk)

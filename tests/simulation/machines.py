@@ -29,7 +29,7 @@ from tests.simulation.disk import Disk, FakeBlobFiles, FakeMirror, FakeParts, Fa
 from tests.simulation.exposure import Exposure
 from tests.simulation.ledger import FakeLedger
 from tests.simulation.members import Member, members_in
-from tests.simulation.model import STRIPE_BYTES, HospitalHashes, Overflows, TrunkHashes
+from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes
 from tests.simulation.network import FakeNetwork, Wires
 from tests.simulation.oracle import RUN, Oracle
 from tests.simulation.raft import Log
@@ -52,6 +52,7 @@ class Alliance:
         if kept := shape.constants.get("trunk.log.reader.KEPT_FOR_A_THIRD"):
             self.oracle.kept_for_a_third = int(kept)
         self.wires = Wires(world, shape.latency_s, self.oracle.sent)
+        self.wires.torn_share = shape.torn_share
         self.log = Log(self.wires, self.oracle)
         self.overflows = Overflows(world, shape.overflows)
         self.lost_disks: set[str] = set()  # hospitals that may have to rebuild
@@ -295,7 +296,6 @@ class Machine:
             disk=lambda: messages.Disk(0, self.free_bytes),
             can_be_dialled=lambda: self.has_a_valid_certificate,
             zones=self.zones,
-            stripe_bytes=STRIPE_BYTES,
             busy_share=lambda: self.busy_share,
         )
         model = TrunkHashes(alliance.overflows, functools.partial(self._oracle.began, process))

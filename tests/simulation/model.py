@@ -24,7 +24,6 @@ from splitledger.protocol.steps import digest
 from tests.simulation.world import World
 
 CUT = Cut(activation_bytes=64, feature_bytes=16)
-STRIPE_BYTES = 1024  # that a server needs for each stripe of a pass
 PRIVATE = b"<private>"
 ACTIVATIONS, HELD_OUT, FEATURE_GRADIENT = b"ACTS", b"HELD", b"GRAD"
 SETTLED_BATCHES = 5  # more than go forward at once

@@ -9,6 +9,7 @@ import asyncio
 import collections
 import contextlib
 import itertools
+import math
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping
 
 import msgspec
@@ -16,13 +17,15 @@ import msgspec
 from splitledger.config.job import MEMBERS
 from splitledger.config.timing import SERVER_SILENCE_S, timing
 from splitledger.protocol.entries import encode
-from splitledger.protocol.messages import Failure, Message
+from splitledger.protocol.messages import Done, Failure, Message
 from splitledger.protocol.models import Buffer
+from splitledger.protocol.pieces import Piece
 from splitledger.protocol.ports import DeclinedError, Handler, LinkError, M
+from tests.simulation.pools import FakeIncoming, FakeOutgoing
 from tests.simulation.world import Process, World, wake
 
 Frame = tuple[bytes, bytes] | None  # a message and its payload; None hangs up
-Tap = Callable[["End", Message | None, bytes], None]  # None when an end closes
+Tap = Callable[["End", Message | Piece | None, bytes], None]  # None when an end closes
 
 _BULK_BYTES = 1024  # stands for 16 MiB: more than a socket's buffer takes
 _decode = msgspec.msgpack.Decoder(Message).decode
@@ -39,6 +42,7 @@ class Wires:
         self.slowness: dict[str, float] = collections.defaultdict(lambda: 1.0)
         self.dark: set[str] = set()  # hosts without power, which do not even hang up
         self.starved: collections.Counter[str] = collections.Counter()  # hosts without descriptors
+        self.torn_share = 0.0  # of the pieces, each of which ends its pool
         self.ends: dict[End, None] = {}
         self.carrier: Callable[[str], Process | None] = lambda member: None  # of its tunnels
         self._latency_s = latency_s
@@ -84,15 +88,12 @@ class End:
     def unread_bytes(self) -> int:
         return len(self._payload)
 
-    waiting_bytes = 0  # as a payload takes its time only once it is being received
-
     def silent_s(self) -> float:
         if self._quiet_since_s is None or (self._inbox and self._inbox[0]):
             return 0.0
         return (self._world.now_s - self._quiet_since_s) * self.process.clock_rate
 
-    def pace(self, bytes_s: int, queue_s: float = 0.0) -> None:
-        """Payloads have no weight on these wires, so there is no rate to limit."""
+    def bear(self, queue_s: float) -> None:
         self._patience_s = self._least_patience_s + queue_s
 
     async def send(self, message: Message, payload: Buffer = b"") -> None:
@@ -118,6 +119,12 @@ class End:
             raise LinkError("the conversation is over")
         self._wires.tap(self, message, b"")
         self._post((encode(message), b""))
+
+    def post_piece(self, piece: Piece, content: Buffer) -> None:
+        if self._closed or not self.process.alive:
+            raise LinkError("the lane has ended")
+        self._wires.tap(self, piece, bytes(content))
+        self._post((encode(Done()), piece.head + content))
 
     async def receive(self, expected: type[M]) -> M:
         message = await self.receive_any()
@@ -247,6 +254,8 @@ class End:
 
 
 class FakeNetwork:
+    link_bytes_s = math.inf  # as payloads have no weight on these wires
+
     def __init__(self, wires: Wires, process: Process, servers: Iterable[str]) -> None:
         self.servers = list(servers)
         self._wires = wires
@@ -291,6 +300,12 @@ class FakeNetwork:
             raise
         if process.alive:
             near.close(hang_up=False)
+
+    def outgoing(self) -> FakeOutgoing:
+        return FakeOutgoing(self._wires.world, self._wires.torn_share)
+
+    def incoming(self, is_expected: Callable[[int], bool]) -> FakeIncoming:
+        return FakeIncoming(self._wires.world, is_expected)
 
     async def serve(self, handler: Handler) -> None:
         self._wires.listeners[self._process.name] = self

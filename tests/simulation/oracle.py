@@ -35,12 +35,13 @@ from splitledger.protocol.entries import (
 )
 from splitledger.protocol.messages import Ask, Message, News, Recompute, Status
 from splitledger.protocol.models import Scores
+from splitledger.protocol.pieces import Piece
 from splitledger.protocol.ports import Row
 from splitledger.protocol.steps import Blob, Step, StepId, first_chain_hash, next_chain_hash
 from splitledger.trunk.log.archive import Logged
 from tests.simulation.disk import Contents, Disk
 from tests.simulation.exposure import Exposure
-from tests.simulation.model import ACTIVATIONS, FEATURE_GRADIENT, HELD_OUT, PRIVATE, STRIPE_BYTES
+from tests.simulation.model import ACTIVATIONS, FEATURE_GRADIENT, HELD_OUT, PRIVATE
 from tests.simulation.network import End
 from tests.simulation.replay import Replay
 from tests.simulation.world import Process, World
@@ -54,7 +55,7 @@ _DECLARED: dict[type, tuple[bytes, ...]] = {
     **dict.fromkeys(
         (Ask, Recompute, messages.Vote, messages.Follow, messages.Propose, messages.Failure), (b"",)
     ),
-    messages.Listen: (b"",),
+    messages.Lane: (b"",),
     messages.AskRevoked: (b"",),
 }
 _CHATTER = (messages.Heartbeat, messages.Report, messages.Follow, messages.Inspect, Status)
@@ -88,8 +89,9 @@ class Oracle:
         self._epochs: dict[int, int | None] = {}  # by cluster, in the order of their first leaders
         self._grants: dict[StepId, tuple[Process, float]] = {}
         self._unused_grants: dict[End, float] = {}  # when each one's lease ends
-        # Of each step that has stripes, by its process and ticket: how many, and those that left.
-        self._stripes: dict[tuple[Process, messages.Ticket], tuple[int, dict[int, bytes]]] = {}
+        # Of each upload in pieces, by its process, server and ticket: those that have left.
+        self._pieces: dict[tuple[Process, str, int], dict[int, bytes]] = {}
+        self._tickets: dict[End, int] = {}  # of the grants, until their activations are announced
         self._in_time: set[StepId] = set()  # whose Save the ledger took while the lease ran
         self._groups_in_time: set[int] = set()  # likewise for every step, by position
         self._dismissed: set[str] = set()  # by the operator
@@ -106,9 +108,13 @@ class Oracle:
 
     # The wires.
 
-    def sent(self, end: End, message: Message | None, payload: bytes) -> None:
+    def sent(self, end: End, message: Message | Piece | None, payload: bytes) -> None:
         if message is None:
             self._held_bytes[end.process].pop(end, None)
+            return
+        if isinstance(message, Piece):
+            if role_of(end.process.name) == "hospital":
+                self._piece_left(end, message, payload)
             return
         if self._world.trace is not None and not isinstance(message, _CHATTER):
             self._world.note(end.process.host, "to", end.peer, message)
@@ -150,20 +156,25 @@ class Oracle:
             f"boundary: {end.process.name} sent {type(message).__name__} with something of its own",
         )
 
+    def _piece_left(self, end: End, piece: Piece, content: bytes) -> None:
+        """Pieces must each leave once and in order, and be of activations that were announced."""
+        left = self._pieces.get((end.process, end.peer, piece.ticket))
+        is_next = left is not None and sum(map(len, left.values())) == piece.start
+        whole = b"".join([*(left or {}).values(), content])
+        self._require(
+            is_next and whole[:4] in _DECLARED[messages.Activations] and PRIVATE not in whole,
+            f"boundary: {end.process.name} sent a piece with something of its own",
+        )
+        if left is not None:
+            left[piece.start] = content
+        self._world.seen["piece uploaded"] += 1
+
     def _is_declared(self, end: End, message: Message, payload: bytes) -> bool:
-        """Stripes must each leave once, and together be the activations of a granted step."""
-        ask = end.other.opening
-        if isinstance(message, messages.Stripe):
-            count, left = self._stripes.get((end.process, message.ticket), (0, {}))
-            if message.index >= count or message.index in left:
-                return False
-            left[message.index] = payload
-            self._world.seen["stripe uploaded"] += 1
-            whole = b"".join(left[index] for index in sorted(left))
-            return len(left) < count or whole == (ACTIVATIONS + whole[4:16]) * (len(whole) // 16)
-        is_striped = isinstance(ask, Ask) and (end.process, ask.ticket) in self._stripes
-        if is_striped and isinstance(message, messages.Activations):
-            return not payload
+        if isinstance(message, messages.Activations):
+            ticket = self._tickets.pop(end.other, -1)
+            if message.pool is not None:
+                self._pieces[end.process, end.peer, ticket] = {}
+                return not payload
         return payload[:4] in _DECLARED.get(type(message), ())
 
     def _check_submitted(self, message: Message) -> None:
@@ -183,9 +194,8 @@ class Oracle:
         server, request = end.process, end.opening
         if isinstance(request, Ask):
             self._unused_grants[end] = server.time() + (self._job.lease_s or request.lease_s)
-            if grant.stripes:
-                self._stripes[end.other.process, request.ticket] = grant.stripes, {}
-        self._held_bytes[server][end] = self._room_bytes + grant.stripes * STRIPE_BYTES
+        self._tickets[end] = grant.ticket
+        self._held_bytes[server][end] = self._room_bytes
         self._check_memory(server)
 
     def began(self, server: Process, graph: object) -> None:

@@ -40,7 +40,7 @@ STANDBY_SEEDS = range(190_000_000, 200_000_000)  # whose standby applies every r
 FAILED_SEEDS = CLOSED_SEEDS[3::4]  # before it has finished
 ZONED = 1_000_000_000  # a seed that is this much higher is of the same kind, and has zones
 GROUPED = 2 * ZONED  # likewise, with or without zones, and its steps share sums
-STRIPED_SEEDS = range(450_000_000, 460_000_000)  # whose payloads travel in stripes
+LANE_SEEDS = range(450_000_000, 460_000_000)  # whose payloads travel in pieces
 STRAGGLER_SEEDS = range(480_000_000, 490_000_000)  # with slow nodes, and servers in two groups
 QUEUE_SEEDS = range(500_000_000, 510_000_000)  # which have several jobs: see `queues/`
 LIFE_SEEDS = QUEUE_SEEDS[9_000_000:]  # whose servers open and close those jobs by themselves
@@ -107,8 +107,8 @@ def simulate(whole_seed: int, tracing: bool = False) -> Result:
         ]
         always = {f"trunk.aggregation.{name}": 1 for name in as_if_large}
         shape = dataclasses.replace(shape, constants={**shape.constants, **always})
-    if seed in STRIPED_SEEDS:
-        shape = shape.striped(world.chance)
+    if seed in LANE_SEEDS:
+        shape = shape.in_pieces(world.chance)
     if whole_seed >= GROUPED:
         shape = shape.grouped(world.chance)
     world.note("shape", shape)

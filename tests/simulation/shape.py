@@ -64,6 +64,7 @@ class Shape:
     settles: bool = True  # as the hospitals of a run with the first arithmetic do not
     has_groups: bool = False  # as if its gradients were large
     history_rounds: int = 0  # that fit the job's `history_mib`, since a trunk here is a few bytes
+    torn_share: float = 0.0  # of the pieces
 
     @classmethod
     def draw(cls, chance: random.Random, stalled: Role | None, is_large: bool) -> "Shape":
@@ -231,15 +232,17 @@ class Shape:
         }
         return dataclasses.replace(self, constants=self.constants | bounds)
 
-    def striped(self, chance: random.Random) -> "Shape":
-        """A batch travels in 2, 3 or 8 stripes, on lanes that often end, if there is room."""
-        stripes = {
-            "hospital.link.STRIPE_WINDOW_BYTES": 1,
-            "hospital.link.LEAST_STRIPE_BYTES": chance.choice([64, 640, 1024]),
-            "trunk.passes.stripes.LANE_S": chance.choice([0.05, 0.5, 10.0]),
+    def in_pieces(self, chance: random.Random) -> "Shape":
+        """A batch travels on 2, 3 or 16 lanes, which are often torn, worn out or closed."""
+        lanes = {
+            "protocol.pieces.BLOCK_BYTES": 16,
+            "protocol.pieces.LANE_BYTES": chance.choice([64, 640, 1024]),
+            "hospital.lanes.POOL_IDLE_S": chance.choice([0.05, 0.5, 20.0]),
         }
         job = msgspec.structs.replace(self.job, trunk_memory_mib=chance.choice([3, 4, 64]))
-        return dataclasses.replace(self, job=job, constants=self.constants | stripes)
+        torn_share = chance.choice([0.0, 0.001])
+        constants = self.constants | lanes
+        return dataclasses.replace(self, job=job, constants=constants, torn_share=torn_share)
 
     def grouped(self, chance: random.Random) -> "Shape":
         """With room for groups, which grow for 20 to 300 ms, and whose weights may well differ."""

@@ -9,7 +9,7 @@ import pytest
 from splitledger.config.job import MEMBERS, Job
 from splitledger.hospital.attempt import Attempts
 from splitledger.hospital.boundary import Exchange
-from splitledger.hospital.link import Link
+from splitledger.hospital.places import Places
 from splitledger.hospital.scoring import Scorer
 from splitledger.protocol.entries import Add, Drain, Retire, encode
 from splitledger.protocol.messages import FetchLog, Grant, Log, Recompute, Store
@@ -166,7 +166,7 @@ def test_a_step_that_is_never_the_next_does_not_hold_up_a_drain(monkeypatch) -> 
 
     monkeypatch.setattr(Attempts, "make", but_the_first)
     # An honest hospital would open no second step before its first is saved.
-    monkeypatch.setattr(Link, "most_steps", property(lambda _: 4, lambda *_: None), False)
+    monkeypatch.setattr(Places, "most_steps", property(lambda _: 4, lambda *_: None), False)
     with training_at_length(servers=3) as alliance:
         world, replay = alliance.world, alliance.oracle.replay
         world.run(lambda: world.now_s > 3)

@@ -8,7 +8,6 @@ import pytest
 from msgspec.structs import replace
 
 from splitledger.config.job import Job
-from splitledger.hospital import link as hospital_link
 from splitledger.protocol.messages import Ask
 from tests.simulation.machines import Alliance
 from tests.simulation.network import End
@@ -100,26 +99,6 @@ def test_downloads_take_turns_on_a_thin_link(link: Link) -> None:
     with running(replace(JOB, lease_s=None)) as alliance:
         assert steps_per_s(alliance, 200) * 5.0 >= 0.85
     assert not link.overlaps["down"]
-
-
-def test_a_thin_link_is_probed_by_uploads_alone() -> None:
-    async def paces() -> list[tuple[int, int]]:
-        link = hospital_link.Link(in_flight=4, size_bytes=1000)
-
-        async def paced() -> hospital_link.Crossing:
-            link.enqueue(crossing := link.plan())
-            await link.until_its_turn(crossing)
-            link.dequeue(crossing)
-            async with link.downlink(crossing):
-                return crossing
-
-        first, took_s = await paced(), 10.005  # of which a few ms are not the link's
-        link.note_uploaded(first, took_s)
-        link.note_downloaded(first, took_s)
-        crossings = [await paced() for _ in range(4)]
-        return [(each.up_pace.bytes_s, each.down_pace.bytes_s) for each in crossings]
-
-    assert asyncio.run(paces()) == [(95, 95), (95, 95), (104, 95), (95, 95)]
 
 
 def test_a_server_whose_path_falls_to_half_speed_is_left(link: Link) -> None:

@@ -1,4 +1,4 @@
-"""What becomes of steps whose stripes find no room, find no connection, or are lost."""
+"""What becomes of steps whose lanes find no connection, are renewed, or are torn."""
 
 import asyncio
 import contextlib
@@ -9,113 +9,136 @@ from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.timing import timing
-from splitledger.hospital import link
-from splitledger.protocol.messages import Grant, Stripe
+from splitledger.protocol import pieces
+from splitledger.protocol.messages import Activations, Lane
+from splitledger.protocol.pieces import Piece
 from splitledger.protocol.ports import LinkError
-from splitledger.trunk.passes import stripes
 from tests.simulation import model
 from tests.simulation.machines import Alliance
 from tests.simulation.network import End, FakeNetwork
+from tests.simulation.pools import FakeOutgoing
 from tests.simulation.test_crowding import longest_gap_s
 from tests.simulation.test_scheduling import training
 from tests.simulation.test_slow_passes import outcomes
 
 
 @contextlib.contextmanager
-def in_stripes(patch: pytest.MonkeyPatch, passes: int = 64) -> Iterator[tuple[Alliance, list[int]]]:
-    """Also yields how many stripes each grant has allowed."""
-    patch.setattr(link, "STRIPE_WINDOW_BYTES", 1)
-    patch.setattr(link, "LEAST_STRIPE_BYTES", 64)
-    job = Job(studies=(320_000,), trunk_servers=3, lease_s=30.0, trunk_memory_mib=passes)
+def in_pieces(
+    patch: pytest.MonkeyPatch, passes: int = 64, hospitals: int = 1
+) -> Iterator[tuple[Alliance, list[int]]]:
+    """Also yields how many lanes each upload has had."""
+    patch.setattr(pieces, "BLOCK_BYTES", 16)
+    patch.setattr(pieces, "LANE_BYTES", 64)
+    job = Job(
+        studies=(320_000,) * hospitals, trunk_servers=3, lease_s=30.0, trunk_memory_mib=passes
+    )
     with training(job) as alliance:
-        tap, granted = alliance.wires.tap, list[int]()
+        tap, opened, widths = alliance.wires.tap, list[tuple[str, Lane]](), list[int]()
 
         def watch(end: End, message: object, payload: bytes) -> None:
-            granted.extend([message.stripes] if isinstance(message, Grant) else [])
+            if isinstance(message, Lane):
+                opened.append((end.peer, message))
+            elif isinstance(message, Activations):
+                widths.append(opened.count((end.peer, Lane(message.pool, is_up=True))))
             tap(end, message, payload)
 
         alliance.wires.tap = watch
-        yield alliance, granted
+        yield alliance, widths
 
 
-@pytest.mark.parametrize(("passes", "count"), [(1, 0), (2, 0), (4, 8)])
-def test_stripes_never_take_the_room_of_the_first_two_passes(monkeypatch, passes, count) -> None:
-    """The oracle adds each stripe's memory to its pass's."""
-    with in_stripes(monkeypatch, passes) as (alliance, granted):
+@pytest.mark.parametrize("passes", [1, 2, 4])
+def test_the_least_budget_has_lanes_too(monkeypatch, passes) -> None:
+    with in_pieces(monkeypatch, passes) as (alliance, widths):
         alliance.world.run(lambda: alliance.world.now_s > 6)
-        assert max(granted) == granted[-1] == count
-        assert outcomes(alliance).keys() == {"saved"}
+        assert set(widths) == {16} and outcomes(alliance).keys() == {"saved"}
 
 
-def test_striped_steps_are_saved_if_no_gradient_comes_back(monkeypatch) -> None:
+def test_steps_are_saved_if_no_gradient_comes_back(monkeypatch) -> None:
     backward = model.TrunkHashPass.backward
     monkeypatch.setattr(
         model.TrunkHashPass, "backward", lambda *given: (memoryview(b""), backward(*given)[1])
     )
     for party in model.HospitalHashes, model.TrunkHashes:
         monkeypatch.setattr(party, "cut", replace(model.CUT, has_gradient=False))
-    with in_stripes(monkeypatch) as (alliance, granted):
+    with in_pieces(monkeypatch) as (alliance, widths):
         alliance.world.run(lambda: alliance.world.now_s > 6)
-        assert granted.count(8) > 20 and outcomes(alliance).keys() == {"saved"}
+        assert widths.count(16) > 20 and outcomes(alliance).keys() == {"saved"}
 
 
-def test_lanes_are_renewed_without_a_refusal(monkeypatch) -> None:
-    monkeypatch.setattr(stripes, "LANE_S", 0.1)
-    with in_stripes(monkeypatch) as (alliance, granted):
+def test_worn_lanes_are_renewed_without_a_refusal(monkeypatch) -> None:
+    send, pools = FakeOutgoing.send, set()
+
+    async def wearing(pool: FakeOutgoing, *given, **named) -> None:
+        pools.add(pool)
+        pool.is_worn = True
+        await send(pool, *given, **named)
+
+    monkeypatch.setattr(FakeOutgoing, "send", wearing)
+    with in_pieces(monkeypatch) as (alliance, widths):
         alliance.world.run(lambda: alliance.world.now_s > 10)
-        assert granted.count(8) > 40 and outcomes(alliance).keys() == {"saved"}
+        assert widths.count(16) > 40 and len(pools) > 20
+        assert outcomes(alliance).keys() == {"saved"}
 
 
-@pytest.mark.parametrize(("lanes", "count"), [(0, 0), (3, 2)])
-def test_a_proxy_that_allows_few_connections_gets_fewer_stripes(monkeypatch, lanes, count) -> None:
-    dial = FakeNetwork.dial
-
-    def through_the_proxy(network: FakeNetwork, peer: str, purpose: str = ""):
-        if purpose and int(purpose.split()[1]) >= lanes:
-            raise LinkError("the proxy opens no tunnel")
-        return dial(network, peer, purpose)
-
-    monkeypatch.setattr(FakeNetwork, "dial", through_the_proxy)
-    with in_stripes(monkeypatch) as (alliance, granted):
-        alliance.world.run(lambda: alliance.world.now_s > 8)
-        before = outcomes(alliance)
-        alliance.world.run(lambda: alliance.world.now_s > 12)
-        assert (outcomes(alliance) - before).keys() == {"saved"}
-        assert max(granted) == 8 and granted[-1] == count
-
-
-def test_so_does_one_at_which_the_lanes_leave_no_room_for_an_ask(monkeypatch) -> None:
-    dial, listening = FakeNetwork.dial, list[str]()
+@pytest.mark.parametrize(("lanes", "width"), [(0, 0), (6, 2)])
+def test_a_proxy_that_allows_few_connections_gets_fewer_lanes(monkeypatch, lanes, width) -> None:
+    dial, open_to = FakeNetwork.dial, list[str]()
 
     @contextlib.asynccontextmanager
     async def through_the_proxy(network: FakeNetwork, peer: str, purpose: str = ""):
-        if network._process.name == "hospital-0" and not purpose and listening.count(peer) > 4:
-            await asyncio.sleep(0.1)
+        if purpose == "lane" and open_to.count(peer) >= lanes:
             raise LinkError("the proxy opens no tunnel")
-        listening.append(name := peer if purpose.startswith("download") else "")
+        open_to.append(name := peer if purpose == "lane" else "")
         try:
             async with dial(network, peer, purpose) as channel:
                 yield channel
         finally:
-            listening.remove(name)
+            open_to.remove(name)
 
     monkeypatch.setattr(FakeNetwork, "dial", through_the_proxy)
-    with in_stripes(monkeypatch) as (alliance, granted):
+    with in_pieces(monkeypatch) as (alliance, widths):
+        alliance.world.run(lambda: alliance.world.now_s > 12)
+        assert outcomes(alliance).keys() == {"saved"} and widths[-1] == width
+
+
+def test_so_does_one_at_which_the_lanes_leave_no_room_for_an_ask(monkeypatch) -> None:
+    dial, open_to = FakeNetwork.dial, list[str]()
+
+    @contextlib.asynccontextmanager
+    async def through_the_proxy(network: FakeNetwork, peer: str, purpose: str = ""):
+        if network._process.name == "hospital-0" and not purpose and open_to.count(peer) > 8:
+            await asyncio.sleep(0.1)
+            raise LinkError("the proxy opens no tunnel")
+        open_to.append(name := peer if purpose == "lane" else "")
+        try:
+            async with dial(network, peer, purpose) as channel:
+                yield channel
+        finally:
+            open_to.remove(name)
+
+    monkeypatch.setattr(FakeNetwork, "dial", through_the_proxy)
+    with in_pieces(monkeypatch) as (alliance, widths):
         assert longest_gap_s(alliance, "hospital-0", from_s=16, until_s=28) < 2
-        assert max(granted) == 8 and granted[-1] == 4
+        assert max(widths) == 16 and widths[-1] == 4
 
 
-def test_a_stripe_that_is_lost_without_a_word_does_not_cost_a_lease(monkeypatch) -> None:
-    send, lost = End.send, list[Stripe]()
+@pytest.mark.parametrize("harm", ["torn", "lying"])
+def test_a_lane_that_fails_costs_no_lease_and_no_other_hospital_a_step(monkeypatch, harm) -> None:
+    post, harmed = End.post_piece, list[Piece]()
 
-    async def losing_one(end: End, message, payload=b"") -> None:
-        is_upload = isinstance(message, Stripe) and end.peer.startswith("trunk")
-        if is_upload and not lost and end.process.world.now_s > 4:
-            return lost.append(message)
-        return await send(end, message, payload)
+    def harming_one(end: End, piece: Piece, content: bytes) -> None:
+        if end.process.name == "hospital-0" and not harmed and end.process.world.now_s > 4:
+            harmed.append(piece)
+            if harm == "torn":
+                post(end, piece, content)
+                return end.close(hang_up=True)
+            piece = piece._replace(end=1 << 20)
+        return post(end, piece, content)
 
-    monkeypatch.setattr(End, "send", losing_one)
-    with in_stripes(monkeypatch) as (alliance, _):
+    monkeypatch.setattr(End, "post_piece", harming_one)
+    with in_pieces(monkeypatch, hospitals=2) as (alliance, _):
         gap_s = longest_gap_s(alliance, "hospital-0", from_s=3, until_s=12)
-        assert lost and 1 < gap_s < 2 * timing().silence_s + 1
-        assert outcomes(alliance).total() - outcomes(alliance)["saved"] == 1
+        assert harmed and gap_s < 2 * timing().silence_s + 1
+        refused = [it for it, its in alliance.oracle.replay.outcomes.items() if its.word != "saved"]
+        assert 1 <= len(refused) <= alliance.shape.job.in_flight
+        assert {step.hospital for step in refused} == {"hospital-0"}

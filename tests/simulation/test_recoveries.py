@@ -225,7 +225,7 @@ def test_a_command_goes_by_no_server_that_is_behind_an_earlier_answer() -> None:
 @alone
 async def test_a_hospital_that_is_not_heard_is_granted_nothing(_: Lone) -> None:
     """A grant that crossed a one-way cut once kept it at a deaf server for 2 s more."""
-    admission = Admission(budget := Budget(1, 1, 1), 1, 10.0, idle_server)
+    admission = Admission(budget := Budget(1, 1, 1), 1, 10.0, idle_server, lanes=mock.MagicMock())
     looking = asyncio.create_task(admission.run())
     channel = mock.Mock(peer="hospital-0", silent_s=lambda: timing().reclaim_s)
     with pytest.raises(DeclinedError, match="not-ready"):

@@ -159,7 +159,7 @@ def test_a_hospital_whose_bottom_turns_slow_stops_asking_too_early(monkeypatch) 
     run = FakeWorkers.run
 
     async def slowly(workers: FakeWorkers, function, *args):
-        await asyncio.sleep(2 * (function.__name__ == "begin_pass"))
+        await asyncio.sleep(2 * (function.__name__ == "begin_step"))
         return await run(workers, function, *args)
 
     with far_away(monkeypatch, in_flight=1) as alliance:

@@ -16,6 +16,7 @@ from tests.simulation.run import (
     BOUNDED_SEEDS,
     CLOSED_SEEDS,
     GROUPED,
+    LANE_SEEDS,
     LARGE_SEEDS,
     LIFE_SEEDS,
     MIRRORED_SEEDS,
@@ -26,7 +27,6 @@ from tests.simulation.run import (
     STANDBY_SEEDS,
     STATISTICS_SEEDS,
     STRAGGLER_SEEDS,
-    STRIPED_SEEDS,
     TWIN_SEEDS,
     ZONED,
     simulate,
@@ -134,10 +134,11 @@ def test_seeds_whose_standby_applies_every_round_keep_the_promises() -> None:
     assert any("coordinator elected" in result.seen for result in results)
 
 
-def test_seeds_whose_payloads_travel_in_stripes_keep_the_promises() -> None:
-    results = list(map(simulate, STRIPED_SEEDS[:40]))
+def test_seeds_whose_payloads_travel_in_pieces_keep_the_promises() -> None:
+    results = list(map(simulate, LANE_SEEDS[:40]))
     assert {result.seed: result.failure for result in results if result.failure} == {}
-    assert sum("stripe uploaded" in result.seen for result in results) >= 30
+    assert sum("piece uploaded" in result.seen for result in results) >= 30
+    assert any("lane torn" in result.seen for result in results)
 
 
 def test_seeds_with_slow_nodes_and_split_servers_keep_the_promises() -> None:

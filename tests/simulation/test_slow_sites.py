@@ -302,7 +302,7 @@ def test_a_site_that_is_slow_to_load_does_not_keep_the_servers_idle(
     run = FakeWorkers.run
 
     async def loading(workers: FakeWorkers, function, *args):
-        if workers._machine.name == QUICK and function.__name__ == "begin_pass":
+        if workers._machine.name == QUICK and function.__name__ == "begin_step":
             await asyncio.sleep(5)
         return await run(workers, function, *args)
 

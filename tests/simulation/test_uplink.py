@@ -9,7 +9,9 @@ import pytest
 
 from splitledger.concurrency import now_s
 from splitledger.config.job import Job
-from splitledger.hospital.boundary import Exchange
+from splitledger.hospital.boundary import Exchange, Outlet
+from splitledger.hospital.lanes import Way
+from splitledger.protocol.messages import Activations
 from tests.simulation.test_scheduling import training
 
 ROUND_TRIP_S = 0.02  # of the simulated links
@@ -22,23 +24,32 @@ class Upload(NamedTuple):
 
 
 def uploads_of(length_s: float, patch: pytest.MonkeyPatch) -> list[Upload]:
-    ask, upload, granted_s, uploads = Exchange.ask, Exchange.upload, {}, []
+    ask, send, granted_s, uploads = Exchange.ask, Outlet.send, {}, []
+
+    note = Way.note
 
     async def noting_the_grant(self, request):
         answer = await ask(self, request)
-        granted_s[self] = now_s()
+        granted_s[self._outlet] = now_s()
         return answer
 
-    async def slowly(self, activations, turn, submission):
-        await turn()
-        began_s = now_s()
-        await asyncio.sleep(length_s)
-        await upload(self, activations, None, submission)
-        uploads.append(Upload(granted_s[self], began_s, now_s()))
+    async def slowly(self, message, parcel=None, turn=None):
+        if not isinstance(message, Activations):
+            await send(self, message, parcel, turn)
+            return
+
+        async def in_its_turn() -> None:
+            await turn()
+            began_s.append(now_s())
+            await asyncio.sleep(length_s)
+
+        began_s = []
+        await send(self, message, parcel, in_its_turn)
+        uploads.append(Upload(granted_s[self], *began_s, now_s()))
 
     patch.setattr(Exchange, "ask", noting_the_grant)
-    patch.setattr(Exchange, "upload_s", property(lambda _: length_s, lambda *_: None), False)
-    patch.setattr(Exchange, "upload", slowly)
+    patch.setattr(Way, "note", lambda way, _, is_in_pieces: note(way, length_s, is_in_pieces))
+    patch.setattr(Outlet, "send", slowly)
     with training(Job(studies=(32_000,))) as alliance:
         alliance.world.run(lambda: len(uploads) >= 30)
     return uploads

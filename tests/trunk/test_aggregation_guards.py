@@ -31,6 +31,7 @@ from splitledger.trunk.aggregation.sums import Sums
 from splitledger.trunk.aggregation.versions import Served, Versions
 from splitledger.trunk.passes.admission import Admission
 from splitledger.trunk.passes.computing import Computing
+from splitledger.trunk.passes.lanes import Lanes
 from splitledger.trunk.passes.serving import Passes
 from tests.protocol.scripts import DIGEST, B, prepare, save, step
 from tests.protocol.test_timetable import idle_server
@@ -560,10 +561,13 @@ async def test_passes_whose_versions_were_pushed_out_do_not_queue_with_their_mem
     states, versions, fetch = [INITIAL], versions_of(server), server.replicas.fetch
     for _ in range(12):
         states.append(another_closes(server, states[-1]))
-    admission, can_fetch = Admission(Budget(12, 1, 1), 1, 10.0, idle_server), asyncio.Event()
+    admission, can_fetch = (
+        Admission(Budget(12, 1, 1), 1, 10.0, idle_server, lanes=Lanes(mock.Mock())),
+        asyncio.Event(),
+    )
     other = mock.Mock()
     computing = Computing(other, admission, versions, other, other, other, None)
-    parts = admission, versions, other, other, mock.MagicMock(), mock.AsyncMock(), other, other
+    parts = admission, versions, other, other, mock.MagicMock(), mock.AsyncMock(), other
     passes = Passes(T0, server.archive, other, *parts, computing, None)
     computing._pass_again = computing._infer = computed = mock.AsyncMock()
     passes._require_caught_up = versions.prepare = mock.AsyncMock()  # and so none is at hand

@@ -13,7 +13,7 @@ async def there_and_back(second_features):
     passes._note_repeat, passes._model.cut.feature_bytes = mock.Mock(), 5
     passes._forward.side_effect = [mock.Mock(features=each) for each in (b"first", second_features)]
     granted.payloads.upload_s = 0.0
-    granted.channel.receive.side_effect = lambda _: granted.claim.drop_graph()
+    granted.channel.receive.side_effect = lambda _: granted.claim.drop_graph() or mock.Mock()
     await computing.Computing._there_and_back(passes, granted, None, b"", 1)
     return passes._forward.call_count
 

@@ -19,9 +19,10 @@ from splitledger.hospital.egress import Line, TornError, is_begun, read_record
 from splitledger.hospital.gate import runs_with_traces
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import Saved
-from splitledger.protocol.ports import DamagedError, HistoryLine
+from splitledger.protocol.ports import PART, DamagedError, HistoryLine
 from splitledger.storage.files import files_in
 
+_ACTIVATIONS = "Activations"
 _BETWEEN_SEALS = "."
 _BETWEEN_JOBS, _AFTER_JOB = "+", ":"
 
@@ -44,10 +45,21 @@ class Summary:
     by_type: dict[str, Total] = field(default_factory=lambda: collections.defaultdict(Total))
     by_peer: dict[str, Total] = field(default_factory=lambda: collections.defaultdict(Total))
 
+    def __post_init__(self) -> None:
+        self.parts: dict[tuple[str, str], int] = {}  # the last one's bytes, by peer and step
+
     def add_up(self, line: Line) -> None:
-        for total in (self.by_type[line.departure.kind], self.by_peer[line.departure.peer]):
-            total.messages += 1
-            total.size_bytes += line.departure.size_bytes
+        """The parts of activations count as one message, with the size in the last of them."""
+        peer, kind, step, size_bytes, _ = line.departure
+        is_of_activations = kind in (PART, _ACTIVATIONS)
+        before = self.parts.pop((peer, step), 0) if is_of_activations else 0
+        if before and size_bytes <= before:
+            self.problems.append(f"the activations of step {step} are no larger than their part")
+        if kind == PART:
+            self.parts[peer, step] = size_bytes
+        for total in self.by_type[_ACTIVATIONS if is_of_activations else kind], self.by_peer[peer]:
+            total.messages += not before
+            total.size_bytes += size_bytes - before
 
 
 def summarise_all(place: Path, seal: str | None) -> dict[str, Summary]:
@@ -132,13 +144,14 @@ def _sum_up(summary: Summary, node: NodeConfig, log: Log | None, seal: str) -> s
     last_seals = []
     for path, unfound in itertools.zip_longest(paths, sought):
         last_seals.append("")
+        summary.parts.clear()  # as each job numbers its steps anew
         for line in _lines_of(path, secret, summary):
             summary.add_up(line)
             last_seals[-1] = line.end.seal.decode()
             unfound = None if unfound == last_seals[-1] else unfound
             if path == node.egress_path:
                 summary.first, summary.last = summary.first or line.time, line.time
-                if line.departure.kind == "Activations":
+                if line.departure.kind == _ACTIVATIONS:
                     unseen.discard((line.departure.step, line.departure.peer))
                     told.discard(line.departure.step)
         if unfound:

@@ -2,8 +2,8 @@
 
 * One step: `attempt.py` takes it through a trunk server, which `servers.py` chooses.
   `computing.py` is its pass, from the grant to the vote.
-  `grants.py` has that server's grant ready. `link.py` says when it may use the link, how fast, and
-  in how many stripes, which `stripes.py` moves.
+  `grants.py` has that server's grant ready, for as many steps as `places.py` allows.
+  `lanes.py` opens the connections on which its large payloads travel.
 * Steps that keep failing: `refusals.py` says why, and `overruns.py` deals with a short lease.
 * All that leaves: `boundary.py` checks its form, `gate.py` decides whether it may leave, with
   `label_consent.py` and `origins.py`, and `egress.py` records it.

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from splitledger.concurrency import Signal, Waits, now_s
 from splitledger.config.job import Job
 from splitledger.config.timing import timing
-from splitledger.hospital.boundary import Parcel, begin_pass
+from splitledger.hospital.boundary import Parcel, Unfinished, begin_step
 from splitledger.hospital.computing import Computing, Work
 from splitledger.hospital.grants import Granted, Grants
 from splitledger.hospital.home import HomeServer
@@ -60,7 +60,11 @@ class Attempts:
         try:
             with declined_if_non_finite():
                 begun = await self._workers.run(
-                    begin_pass, self._model, attempt.weights, attempt.step.batch
+                    begin_step,
+                    self._model,
+                    attempt.weights,
+                    attempt.step.batch,
+                    self._grants.has_lanes,
                 )
             await its_turn.wait()
             await self._through_trunk(attempt, *begun, now_s() - made_s)
@@ -82,7 +86,11 @@ class Attempts:
         await self._home.propose(refuse, lambda: attempt.is_decided)
 
     async def _through_trunk(
-        self, attempt: Attempt, own: HospitalPass, activations: Parcel, ready_after_s: float
+        self,
+        attempt: Attempt,
+        own: HospitalPass,
+        activations: Parcel | Unfinished,
+        ready_after_s: float,
     ) -> None:
         attempt.next_may_ask.set()  # which takes effect only once this step is in the queue
         async with self._grants.taken(attempt.step.id.sequence, ready_after_s) as granted:
@@ -97,17 +105,21 @@ class Attempts:
                 raise
 
     async def _until_decided(
-        self, attempt: Attempt, own: HospitalPass, activations: Parcel, granted: Granted
+        self,
+        attempt: Attempt,
+        own: HospitalPass,
+        activations: Parcel | Unfinished,
+        granted: Granted,
     ) -> None:
-        exchange, crossing = granted.exchange, granted.crossing
+        exchange = granted.exchange
         try:
             async with asyncio.timeout_at(attempt.granted_s + attempt.lease_s + timing().silence_s):
-                await self._computing.until_voted(attempt, own, activations, exchange, crossing)
+                await self._computing.until_voted(attempt, own, activations, exchange)
         except TimeoutError:
             raise DeclinedError("lease-expired") from None
         # Within one machine, a slow payload has waited for a processor and not for its path.
-        were_slow = (False, False) if exchange.is_local else crossing.were_slow
-        self._servers.vacate(granted.server, were_slow, crossing.stripes > 0)
+        were_slow = (False, False) if exchange.is_local else exchange.were_slow
+        self._servers.vacate(granted.server, were_slow, exchange.has_lanes)
         self._grants.note_vote(attempt.step.id.sequence)
         with self._waits.on("the ledger to decide a step"):
             async with exchange.bounded(attempt.lease_s):

@@ -1,4 +1,4 @@
-"""The hospital's conversations with trunk servers. Only this and `stripes.py` touch the network.
+"""The hospital's conversations with trunk servers. Only this and `lanes.py` touch the network.
 
 All that leaves goes through `Outlet.send`. That lets out only the messages in `Outgoing`, which
 hold small numbers, digests, signatures, reasons from a closed list and the hospital's own name and
@@ -6,24 +6,28 @@ certificate, so there is no place in them for a text. Only two have a payload: o
 and of the size that the cut and its bitmaps give. Every message is in the egress record, and on
 the disk, before it is on the wire.
 
-A payload may then travel in stripes, which count as parts of its message: see `stripes.py`.
+A payload may then travel in pieces, which count as parts of its message: see `lanes.py`. If the
+activations leave while they are being made, each part has a line of its own first, with the size
+and the digest so far.
 """
 
 import asyncio
+import collections
 import contextlib
-import functools
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator
 from dataclasses import dataclass
-from typing import Self, TypeVar
+from typing import Any, Self, TypeVar
 
 import msgspec
+from blake3 import blake3
 
 from splitledger.buffers import aligned_buffer
-from splitledger.concurrency import now_s
+from splitledger.concurrency import now_s, race, stop
 from splitledger.config.policy import Policy
 from splitledger.config.timing import LONGEST_CONVERSATION_S, RETRY_SOON_S
 from splitledger.errors import BadInputError, FatalError
-from splitledger.hospital.stripes import Lanes, Striping
+from splitledger.hospital.lanes import Lanes, Opened
+from splitledger.protocol import ports
 from splitledger.protocol.entries import (
     ROUNDED_TO,
     Evaluation,
@@ -48,8 +52,9 @@ from splitledger.protocol.messages import (
     FetchCode,
     Follow,
     Grant,
-    Listen,
+    Lane,
     Measured,
+    Message,
     Miscomputed,
     News,
     NoRoom,
@@ -60,17 +65,25 @@ from splitledger.protocol.messages import (
     Snapshots,
     Stranded,
     Submission,
-    Ticket,
     Vote,
 )
-from splitledger.protocol.models import Buffer, Cut, HospitalModel, HospitalPass
+from splitledger.protocol.models import Arriving, Buffer, Cut, HospitalModel, HospitalPass, Making
 from splitledger.protocol.notices import SiteNotice, author_of
 from splitledger.protocol.points import reach
-from splitledger.protocol.ports import Channel, DeclinedError, Departure, Egress, LinkError, Network
+from splitledger.protocol.ports import (
+    PART,
+    Channel,
+    DeclinedError,
+    Departure,
+    Egress,
+    Incoming,
+    LinkError,
+    M,
+    Network,
+)
 from splitledger.protocol.rights import may_propose
 from splitledger.protocol.signatures import vouches_for
-from splitledger.protocol.steps import StepId, digest
-from splitledger.protocol.stripes import Span, arrival_s
+from splitledger.protocol.steps import DIGEST_BYTES, StepId, digest
 
 T = TypeVar("T")
 
@@ -79,7 +92,7 @@ Outgoing = (
     | Recompute
     | Activations
     | FeatureGradient
-    | Listen
+    | Lane
     | Vote
     | Follow
     | Propose
@@ -92,6 +105,8 @@ Outgoing = (
 )
 
 Turn = Callable[[], Awaitable[None]]  # returns when a message may leave
+
+_THIN_TURN = 1.1  # times a download. The next step's backward pass may overlap what is left.
 
 _decode = msgspec.msgpack.Decoder(Outgoing).decode
 
@@ -123,6 +138,40 @@ class Parcel:
         return cls(data, digest(data))
 
 
+class Unfinished:
+    """A step's activations, of which the thread that sends them makes the rest."""
+
+    def __init__(self, data: memoryview, making: Making) -> None:
+        self.data, self.making = data, self._digesting(making)
+        self._digests: dict[int, bytes] = {}  # of so many of its first bytes
+
+    def part(self, size_bytes: int) -> Parcel:
+        """`size_bytes` is one that `making` has yielded."""
+        return Parcel(self.data[:size_bytes], self._digests[size_bytes])
+
+    def finished(self) -> Parcel:
+        """It blocks, so it is for a worker's thread."""
+        collections.deque(self.making, 0)
+        return self.part(len(self.data))
+
+    def _digesting(self, making: Making) -> Making:
+        hasher, done_bytes = blake3(), 0
+        for made_bytes in making:
+            hasher.update(self.data[done_bytes:made_bytes])
+            self._digests[done_bytes := made_bytes] = hasher.digest(DIGEST_BYTES)
+            yield made_bytes
+
+
+def begin_step(
+    model: HospitalModel, state: bytes, batch: int, has_lanes: bool
+) -> tuple[HospitalPass, Parcel | Unfinished]:
+    """Like `begin_pass`, but it leaves what it can to be computed behind the wire."""
+    if not has_lanes:
+        return begin_pass(model, state, batch)
+    own = model.begin(state, batch)
+    return own, Unfinished(*own.leaving())
+
+
 def begin_pass(model: HospitalModel, state: bytes, batch: int) -> tuple[HospitalPass, Parcel]:
     """Runs the bottom forward. It blocks, so it is for a worker's thread."""
     own = model.begin(state, batch)
@@ -142,31 +191,47 @@ class Outlet:
         self._step = "-"
 
     async def send(
-        self,
-        message: Outgoing,
-        parcel: Parcel | None = None,
-        turn: Turn | None = None,
-        is_striped: bool = False,
+        self, message: Outgoing, parcel: Parcel | None = None, turn: Turn | None = None
     ) -> None:
-        """It is recorded before it waits for its turn, so the link never waits for the disk.
+        """It is recorded before it waits for its turn, so the link never waits for the disk."""
+        message = self._checked(message, memoryview(parcel.data).nbytes if parcel else None)
+        await self._note(type(message).__name__, parcel or Parcel.of(encode(message)))
+        if turn:
+            await turn()
+        await self._channel.send(message, parcel.data if parcel else b"")
 
-        A payload that `is_striped` is checked and recorded, and is then the caller's to send.
-        """
+    async def send_in_pieces(
+        self, pool: ports.Outgoing, ticket: int, message: Activations, payload: Parcel | Unfinished
+    ) -> None:
+        """The message leaves with the first part of its payload."""
+
+        async def clear(size_bytes: int) -> None:
+            part = payload if isinstance(payload, Parcel) else payload.part(size_bytes)
+            await self._note(Activations.__name__ if size_bytes == whole_bytes else PART, part)
+            if unsent:
+                await self._channel.send(unsent.pop())
+
+        whole_bytes = memoryview(payload.data).nbytes
+        unsent = [self._checked(message, whole_bytes)]
+        if isinstance(payload, Unfinished):
+            await pool.send(ticket, payload.data, payload.making, clearing=clear)
+        else:
+            await clear(whole_bytes)
+            await pool.send(ticket, payload.data)
+
+    def _checked(self, message: Outgoing, size_bytes: int | None) -> Outgoing:
         message, kind = self._declared(message), type(message)
-        size_bytes = memoryview(parcel.data).nbytes if parcel else None
         if size_bytes is not None and isinstance(message, Activations):
             size_bytes += message.spared_bytes  # which `Exchange.upload` has held to the bitmaps
         if size_bytes != self.payload_bytes.pop(kind, None):
             raise _stopped(kind)
         if isinstance(message, Activations) and message.submission:
             self._step = message.submission.step.id.local_text
-        content = parcel or Parcel.of(encode(message))
-        peer, name = self._channel.peer, kind.__name__
-        departure = Departure(peer, name, self._step, len(content.data), content.digest)
-        await self._egress.note(departure)
-        if turn:
-            await turn()
-        await self._channel.send(message, parcel.data if parcel and not is_striped else b"")
+        return message
+
+    async def _note(self, kind: str, content: Parcel) -> None:
+        size_bytes, peer = len(content.data), self._channel.peer
+        await self._egress.note(Departure(peer, kind, self._step, size_bytes, content.digest))
 
     def _declared(self, message: Outgoing) -> Outgoing:
         """Encodes it and decodes it again, because only decoding checks its types and bounds."""
@@ -210,34 +275,37 @@ class Exchange:
     """One pass through the trunk. Its methods are called in this order."""
 
     def __init__(
-        self, outlet: Outlet, channel: Channel, lanes: Lanes, cut: Cut, longest_s: float
+        self,
+        outlet: Outlet,
+        channel: Channel,
+        lanes: Lanes,
+        cut: Cut,
+        longest_s: float,
+        held: contextlib.AsyncExitStack,
     ) -> None:
+        """What it adds to `held` is let go of when the conversation ends."""
         self._outlet, self._channel, self._lanes = outlet, channel, lanes
         self._cut, self._longest_s = cut, longest_s
         self._studies = self._gradient_bytes = 0  # known once the activations are
-        self._pace = 0, 0.0
-        self._stripes: tuple[Ticket, int] | None = None  # that the server has granted
-        self.upload_s = self.download_s = 0.0  # as their receivers timed them
+        self._ticket = 0  # that the server has given the pass
+        self._up: Opened[ports.Outgoing] | None = None
+        self._down: Opened[Incoming] | None = None
+        self._held, self._comes_back, self._has_opened = held, False, False
+        self._turn = held.push_async_exit(contextlib.AsyncExitStack())  # of a whole payload
+        self._answer: asyncio.Task[Message] | None = None  # to activations that travel in pieces
+        self.upload_s = self.download_s = 0.0  # on the link, without any wait for it
+        self.were_slow = False, False
         # What the server says that it read and computed, once the pass has turned back.
         self.said = ActivationGradient(0, b"")
 
     @property
+    def has_lanes(self) -> bool:
+        """Whether its pass has used lanes, which are quick only while they are warm."""
+        return bool(self._up)
+
+    @property
     def is_local(self) -> bool:
         return self._channel.is_local
-
-    @property
-    def stripes(self) -> int:
-        """How many the server has granted."""
-        return self._stripes[1] if self._stripes else 0
-
-    @property
-    def _striping(self) -> Striping | None:
-        return Striping(self._channel.peer, *self._stripes, *self._pace) if self._stripes else None
-
-    def pace(self, bytes_s: int, queue_s: float) -> None:
-        """See `Channel.pace`. Stripes share the rate."""
-        self._pace = bytes_s, queue_s
-        self._channel.pace(bytes_s, queue_s)
 
     def of_studies(self, studies: int) -> None:
         """Lets out the two payloads of a batch of this size."""
@@ -253,6 +321,8 @@ class Exchange:
         return _within(self._longest_s + lease_s, self._channel.peer)
 
     async def ask(self, request: Ask | Recompute) -> Redirect | None:
+        self._channel.bear(self._lanes.queue_s)
+        self._comes_back = not isinstance(request, Recompute) or request.backward
         await self._outlet.send(request)
         reach("hospital.asked")
         answer, server = await self._channel.receive_any(), self._channel.peer
@@ -262,32 +332,65 @@ class Exchange:
             raise MiscomputedError(answer)
         if not isinstance(answer, Grant):
             raise LinkError(f"{server} sent {type(answer).__name__}, not Grant")
-        if answer.stripes:
-            if not isinstance(request, Ask) or answer.stripes > request.stripes:
-                raise LinkError(f"{server} has granted more stripes than were asked for")
-            self._stripes = request.ticket, answer.stripes
+        self._ticket = answer.ticket
         return None
 
+    async def open_lanes(self, activations: Buffer) -> bool:
+        """Returns whether these can travel in pieces. Only then may they be `Unfinished`."""
+        cut, sent_bytes, lanes = self._cut, memoryview(activations).nbytes, self._lanes
+        if not self._has_opened:
+            self._has_opened = True
+            self._gradient_bytes = cut.gradient_bytes(self._studies, sent_bytes) * self._comes_back
+            up = lanes.up(self._channel, self._ticket, sent_bytes)
+            self._down = lanes.down(self._channel, self._ticket, self._gradient_bytes)
+            for opened in up, self._down:
+                if opened:
+                    self._held.callback(opened.let_go)
+            self._up = up if up and await up.is_usable() else None
+            lanes.are_in_use = bool(self._up)
+        return bool(self._up)
+
     async def upload(
-        self,
-        activations: Parcel,
-        turn: Turn | None = None,
-        submission: Submission | None = None,
+        self, activations: Parcel | Unfinished, submission: Submission | None = None
     ) -> None:
         """Sends the activations, and returns once the kernel has taken all of them."""
         reach("hospital.granted")
-        cut, sent_bytes = self._cut, memoryview(activations.data).nbytes
+        cut, sent_bytes, lanes = self._cut, memoryview(activations.data).nbytes, self._lanes
         if len(cut.split(activations.data)) != self._studies:
             raise _stopped(Activations)
-        self._gradient_bytes = cut.gradient_bytes(self._studies, sent_bytes)
-        message = Activations(self._studies * cut.activation_bytes - sent_bytes, submission)
-        await self._outlet.send(message, activations, turn, bool(self._striping))
-        if self._striping:
-            await self._explained(self._lanes.upload(self._striping, activations.data))
+        spared_bytes = self._studies * cut.activation_bytes - sent_bytes
+        await self.open_lanes(activations.data)
+        if up := self._up:
+            message = Activations(spared_bytes, submission, up.name)
+            sending = self._outlet.send_in_pieces(up.pool, self._ticket, message, activations)
+            await self._explained(self._unless_answered(sending))
+        else:
+            assert isinstance(activations, Parcel)
+            async with contextlib.AsyncExitStack() as writing:
+
+                async def turn() -> None:
+                    if not self._channel.is_local:
+                        await writing.enter_async_context(lanes.uploads.writing)
+                        await self._turn.enter_async_context(lanes.uploads.turn(1.0))
+
+                await self._outlet.send(Activations(spared_bytes, submission), activations, turn)
         reach("hospital.uploaded")
 
+    async def _unless_answered(self, sending: Coroutine[Any, Any, None]) -> None:
+        """Listens to the server meanwhile, which may end the pass, or fall silent."""
+        self._answer = answer = asyncio.create_task(self._channel.receive_any())
+        self._held.push_async_callback(stop, answer)
+        task = asyncio.create_task(sending)
+        try:
+            await asyncio.wait([task, answer], return_when=asyncio.FIRST_COMPLETED)
+            if answer.done():
+                answer.result()
+            await task
+        finally:
+            await stop(task)
+
     async def _explained(self, moving: Awaitable[T]) -> T:
-        """Moves stripes. If the server has ended the step meanwhile, this raises its reason."""
+        """Moves pieces. If the server has ended the pass meanwhile, this raises its reason."""
         try:
             return await moving
         except DeclinedError:
@@ -295,39 +398,68 @@ class Exchange:
         except LinkError:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(RETRY_SOON_S):
-                    await self._channel.receive_any()
+                    await (self._answer or self._channel.receive_any())
             raise
 
+    async def _answered(self, expected: type[M]) -> M:
+        if not self._answer:
+            return await self._channel.receive(expected)
+        answer, self._answer = await self._answer, None
+        if not isinstance(answer, expected):
+            raise LinkError(f"{self._channel.peer} violates the protocol")
+        return answer
+
     async def features(self) -> memoryview:
-        self.upload_s = (await self._channel.receive(Features)).upload_us / 1e6
+        is_in_pieces, said = bool(self._answer), await self._answered(Features)
+        self.upload_s = self._lanes.uploads.note(said.upload_us / 1e6, is_in_pieces)
+        self.were_slow = self._lanes.uploads.was_slow, False
+        await self._turn.aclose()
         return await self._channel.receive_payload(self._studies * self._cut.feature_bytes)
 
     async def measured(self) -> bytes:
         """Comes in place of the features, and ends the pass."""
-        return (await self._channel.receive(Measured)).statistics
+        return (await self._answered(Measured)).statistics
 
-    async def turn_back(self, feature_gradient: bytes, pace_bytes_s: int = 0) -> memoryview:
+    async def turn_back(
+        self,
+        feature_gradient: bytes,
+        arriving_in: Callable[[memoryview], Arriving | None] = lambda _: None,
+    ) -> memoryview:
         """Has the trunk run backward, and returns the activations' gradient."""
+        began_s, ticket, into = now_s(), self._ticket, aligned_buffer(self._gradient_bytes)
 
-        async def turn_back(lanes: Ticket | None = None) -> None:
-            message = FeatureGradient(lanes, pace_bytes_s)
-            await self._outlet.send(message, Parcel.of(feature_gradient))
+        async def turn_back(pool: int | None = None) -> None:
+            nonlocal began_s
+            await self._outlet.send(FeatureGradient(pool), Parcel.of(feature_gradient))
             reach("hospital.turned")
-            self.said = await self._channel.receive(ActivationGradient)
+            self.said, began_s = await self._channel.receive(ActivationGradient), now_s()
 
-        if self._striping and self._gradient_bytes:
-            activation_gradient = aligned_buffer(self._gradient_bytes)
-            # Nothing else may come before the vote, and a `Failure` raises.
-            hear = functools.partial(self._channel.receive, Failure)
-            downloading = self._lanes.download(self._striping, activation_gradient, turn_back, hear)
-            self.download_s = await self._explained(downloading)
+        async def in_pieces(down: Opened[Incoming]) -> None:
+            receiving = asyncio.create_task(down.pool.receive(ticket, into, arriving_in(into)))
+            try:
+                await turn_back(down.name)
+                if not receiving.done():  # nothing else may come now, and a `Failure` raises
+                    await race(asyncio.wait([receiving]), self._channel.receive(Failure))
+                await receiving
+            finally:
+                await stop(receiving)
+
+        down = self._down if self._down and await self._down.is_usable() else None
+        if down:
+            with self._lanes.expecting(self._channel.peer, ticket):
+                await self._explained(in_pieces(down))
         else:
+            # Those that overlap on a thin link lose packets, until their servers seem silent.
+            if self._lanes.downloads.is_thin:
+                await self._turn.enter_async_context(self._lanes.downloads.turn(_THIN_TURN))
             await turn_back()
-            before = self._channel.waiting_bytes, now_s()
-            activation_gradient = await self._channel.receive_payload(self._gradient_bytes)
-            self.download_s = arrival_s([Span(*before, now_s())], self._gradient_bytes)
+            await self._channel.receive_payload(self._gradient_bytes, into)
+        if into:  # with one model there is none, which says nothing of the link
+            self.download_s = self._lanes.downloads.note(now_s() - began_s, bool(down))
+            self.were_slow = self.were_slow[0], self._lanes.downloads.was_slow
+        await self._turn.aclose()
         reach("hospital.downloaded")
-        return activation_gradient
+        return into
 
     async def vote(self, vote: Vote, turn: Turn) -> None:
         """Sends the vote. `turn` must return only once the hospital's gradient is durable."""
@@ -347,7 +479,6 @@ class Boundary:
         cut: Cut,
         usual_lease_s: float,
         policy: Policy,
-        batch_size: int = 0,
     ) -> None:
         self._hospital = hospital
         self._egress = egress
@@ -358,9 +489,7 @@ class Boundary:
         self._longest_s = usual_lease_s + LONGEST_CONVERSATION_S
         self._longest_unleased_s = self._longest_s + usual_lease_s
         self.lanes = Lanes(
-            network,
-            lambda lane, listen: Outlet(hospital, lane, egress, {}).send(listen),
-            batch_size * cut.activation_bytes,
+            network, lambda channel, lane: Outlet(hospital, channel, egress, {}).send(lane)
         )
 
     @contextlib.asynccontextmanager
@@ -398,7 +527,8 @@ class Boundary:
     async def _pass_on(self, channel: Channel) -> AsyncIterator[Exchange]:
         outlet = Outlet(self._hospital, channel, self._egress, {})
         try:
-            yield Exchange(outlet, channel, self.lanes, self._cut, self._longest_s)
+            async with contextlib.AsyncExitStack() as held:
+                yield Exchange(outlet, channel, self.lanes, self._cut, self._longest_s, held)
         except DeclinedError as declined:
             if declined.reason == "non-finite":  # so that the log gets the true reason
                 with contextlib.suppress(LinkError):

@@ -5,8 +5,7 @@ from dataclasses import dataclass, field
 
 from splitledger.concurrency import now_s, stop
 from splitledger.config.job import Job
-from splitledger.hospital.boundary import Exchange, Parcel
-from splitledger.hospital.link import Crossing, Link
+from splitledger.hospital.boundary import Exchange, Parcel, Unfinished
 from splitledger.hospital.store import Store
 from splitledger.protocol.messages import Submission, Vote
 from splitledger.protocol.models import HospitalPass
@@ -31,37 +30,26 @@ class Computing:
     _job: Job
     _workers: Workers
     _store: Store
-    _link: Link
 
     async def until_voted(
         self,
         work: Work,
         own: HospitalPass,
-        activations: Parcel,
+        activations: Parcel | Unfinished,
         exchange: Exchange,
-        crossing: Crossing,
     ) -> None:
-        step, link = work.step, self._link
+        step = work.step
         exchange.of_studies(self._job.batch_studies(step.id.hospital, step.batch))
-        crossing.size_bytes = len(activations.data)
-
-        async def take_its_turn() -> None:
-            await link.until_its_turn(crossing)
-            exchange.pace(crossing.up_pace.bytes_s, link.queue_s)
-
         submission = self._store.signer.signed(Submission(step, self._store.state.position))
-        await exchange.upload(activations, take_its_turn, submission)
-        link.note_sent(crossing)
+        if isinstance(activations, Unfinished) and not await exchange.open_lanes(activations.data):
+            activations = await self._workers.run(activations.finished)
+        await exchange.upload(activations, submission)
         features = await exchange.features()
-        link.note_uploaded(crossing, exchange.upload_s)
         with declined_if_non_finite():
             turning_s = now_s()
             feature_gradient = await self._workers.run(own.turn, features)
             head_s = now_s() - turning_s
-            async with self._link.downlink(crossing):
-                bytes_s = crossing.down_pace.bytes_s
-                activation_gradient = await exchange.turn_back(feature_gradient, bytes_s)
-            link.note_downloaded(crossing, exchange.download_s, is_empty=not activation_gradient)
+            activation_gradient = await exchange.turn_back(feature_gradient, own.arriving)
             downloaded_s = now_s()
             gradient = await self._workers.run(own.finish, activation_gradient)
         computing_s = head_s + now_s() - downloaded_s

@@ -30,12 +30,12 @@ from splitledger.hospital.origins import Origin
 from splitledger.identity.credentials import Credentials, write_private
 from splitledger.protocol.messages import Activations, FeatureGradient, Propose, Vote
 from splitledger.protocol.notices import Plan
-from splitledger.protocol.ports import Departure, Egress
+from splitledger.protocol.ports import PART, Departure, Egress
 from splitledger.storage.files import files_in
 
 log = logging.getLogger(__name__)
 
-_OF_THE_SCANS = {Activations.__name__, Propose.__name__}
+_OF_THE_SCANS = {Activations.__name__, PART, Propose.__name__}
 _OF_THE_LABELS = {FeatureGradient.__name__, Vote.__name__}
 _LIMITS = "policy-limits"  # with the credentials
 _SENT, _SPENT = "sent", "spent"  # likewise, for each job: something of its scans, and of its labels
@@ -144,7 +144,7 @@ class _Guarded:
         self._check()
         if departure.kind in _OF_THE_LABELS:
             self._gate.leave_trace(_SPENT)
-        elif departure.kind == Activations.__name__:
+        elif departure.kind in (Activations.__name__, PART):
             self._gate.leave_trace(_SENT)
         await self._record.note(departure)
 

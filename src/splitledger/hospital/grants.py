@@ -18,7 +18,7 @@ from dataclasses import dataclass
 from splitledger.concurrency import Signal, Waits, now_s
 from splitledger.config.timing import RETRY_AT_ONCE_S, RETRY_SOON_S, timing
 from splitledger.hospital.boundary import Boundary, Exchange
-from splitledger.hospital.link import Crossing, Link
+from splitledger.hospital.places import Places
 from splitledger.hospital.servers import Servers
 from splitledger.hospital.state import HospitalState
 from splitledger.protocol.lease import as_asked
@@ -33,7 +33,6 @@ class Granted:
 
     server: str
     exchange: Exchange
-    crossing: Crossing
     lease_s: float
     granted_s: float
     conversation: contextlib.AsyncExitStack  # which whoever takes the grant must end
@@ -46,7 +45,7 @@ class _UnusedError(Exception):
 @dataclass
 class Grants:
     _boundary: Boundary
-    _link: Link
+    _places: Places
     _servers: Servers
     _state: HospitalState
     _lease_s: Callable[[], float]
@@ -73,8 +72,6 @@ class Grants:
         try:
             await self._changed.until(lambda: self._unused and min(self._ready) == sequence)
             granted = self._unused.pop(0)
-            self._link.enqueue(granted.crossing)
-            granted.conversation.callback(self._link.dequeue, granted.crossing)
             self._asks -= 1
         finally:
             self._ready.remove(sequence)
@@ -86,9 +83,14 @@ class Grants:
         finally:
             self._under_way -= 1
 
+    @property
+    def has_lanes(self) -> bool:
+        """Whether the next step is likely to travel in pieces."""
+        return self._boundary.lanes.are_in_use
+
     def note_vote(self, sequence: int) -> None:
         """Expects the step that will take this one's place, if there is to be one."""
-        state, successor = self._state, sequence + self._link.most_steps
+        state, successor = self._state, sequence + self._places.most_steps
         is_to_come = self._newest < successor < state.sequence + state.batches.left
         if is_to_come and self._is_prompt and not state.paused:
             self._expected[successor] = sequence + 1
@@ -145,23 +147,17 @@ class Grants:
             await asyncio.sleep(RETRY_AT_ONCE_S)
 
     async def _ask_at(self, server: str, decided: int) -> Granted | Redirect:
-        state, link, lease_s = self._state, self._link, self._lease_s()
+        state, lease_s = self._state, self._lease_s()
         async with contextlib.AsyncExitStack() as conversation:
             exchange = await conversation.enter_async_context(self._boundary.step_at(server))
-            crossing = link.plan(0 if exchange.is_local else self._boundary.lanes.most_stripes)
             ask = Ask(
                 Ticket(state.incarnation, next(self._tickets) % MOST_NUMBER),
                 state.position,
                 decided,
                 as_asked(lease_s),
-                microseconds(crossing.cycle_s),
-                crossing.stripes,
+                microseconds(self._boundary.lanes.payload_s),
             )
-            exchange.pace(0, link.queue_s)
-            asked_s = now_s()
             async with exchange.bounded(lease_s):
                 if redirect := await exchange.ask(ask):
                     return redirect
-            crossing.stripes = exchange.stripes
-            link.note_ask(now_s() - asked_s)
-            return Granted(server, exchange, crossing, lease_s, now_s(), conversation.pop_all())
+            return Granted(server, exchange, lease_s, now_s(), conversation.pop_all())

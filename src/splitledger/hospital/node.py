@@ -36,10 +36,10 @@ from splitledger.hospital.computing import Computing
 from splitledger.hospital.grants import Grants
 from splitledger.hospital.history import History
 from splitledger.hospital.home import HomeServer, LostVersionError, PrunedError
-from splitledger.hospital.link import Link
 from splitledger.hospital.measuring import Measurement
 from splitledger.hospital.mirror import Mirror
 from splitledger.hospital.overruns import Overruns
+from splitledger.hospital.places import Places
 from splitledger.hospital.rebuilding import Rebuilder, Recomputer
 from splitledger.hospital.refusals import Refusals
 from splitledger.hospital.scoring import Scorer
@@ -165,17 +165,19 @@ class Hospital:
         network.learn(state.addresses)
         self._servers = servers = Servers(network, ports.chance)
         self.boundary = boundary = Boundary(
-            name, network, ports.egress, model.cut, job.usual_lease_s, policy, job.batch_size
+            name, network, ports.egress, model.cut, job.usual_lease_s, policy
         )
         boundary.seen = lambda: (state.position, state.chain_hash)
         boundary.does_without = job.disks.prune_unmirrored and not ports.mirror
         self._home = home = HomeServer(boundary, servers, changed, waits, ports.is_served)
         waits.cause = home.missing_machine
         in_flight = ports.in_flight or job.in_flight_of(name)
-        self._link = link = Link(in_flight, job.batch_size * model.cut.activation_bytes)
+        self._places = places = Places(in_flight)
         self._gauge = gauge = LeaseGauge(job.lease_s)
-        self._grants = grants = Grants(boundary, link, servers, state, lambda: gauge.lease_s, waits)
-        computing = Computing(job, workers, store, link)
+        self._grants = grants = Grants(
+            boundary, places, servers, state, lambda: gauge.lease_s, waits
+        )
+        computing = Computing(job, workers, store)
         self._attempts = Attempts(
             job, model, workers, store, computing, servers, grants, home, changed, waits
         )
@@ -298,7 +300,7 @@ class Hospital:
                 self._follow(),
                 self._take_part(),
                 self._scorer.run(),
-                self._refusals.keep_telling(self._is_training, self._link),
+                self._refusals.keep_telling(self._is_training, self.boundary.lanes),
             )
             for _, task in self._open.values():
                 task.cancel()
@@ -446,7 +448,7 @@ class Hospital:
         return self._is_caught_up and self.state.batches.left > 0 and not is_held
 
     def _may_submit(self) -> bool:
-        most = min(self._link.most_steps, self.state.batches.left)
+        most = min(self._places.most_steps, self.state.batches.left)
         return len(self._open) < most and not (self.state.paused or self._scorer.is_far_behind)
 
     def _next_batch(self) -> int:
@@ -582,7 +584,7 @@ class Hospital:
             self._ports.metrics.note_loss(saved.index, attempt.loss)
             self._refusals.note_saved()
             self._gauge.note_saved(took_s := now_s() - attempt.granted_s)
-            self._link.note_saved(took_s, attempt.longest_stage_s, self._gauge.lease_s)
+            self._places.note_saved(took_s, attempt.longest_stage_s, self._gauge.lease_s)
             self._overruns.note_saved()
             self._scorer.note_step(save.version, self._to_measure())
 
@@ -605,7 +607,8 @@ class Hospital:
                 self._servers.note_unready(attempt.server)
             if refused.reason == "lease-expired":
                 self._gauge.note_overrun(attempt.lease_s)
-                self._link.note_overrun()
+                self._places.note_overrun()
+                self.boundary.lanes.forget_times()
                 self._overruns.note_overrun(attempt.lease_s, was_last_open=not self._open)
 
     def _close(self, step: Step, cancel: bool) -> Attempt | None:

@@ -1,6 +1,6 @@
 """Handles steps that outlast their leases, so that a hospital does not retry for ever.
 
-After an overrun, `link.py` runs one step at a time. If even a lone step overruns a lease that
+After an overrun, `places.py` runs one step at a time. If even a lone step overruns a lease that
 cannot grow, the hospital times a *trial pass*, which changes nothing and so has no lease, and says
 what lease that calls for. It stops if trial after trial shows that the lease is too short.
 """

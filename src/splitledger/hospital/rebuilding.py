@@ -17,7 +17,7 @@ from typing import NamedTuple
 from splitledger.concurrency import Waits, now_s, stop
 from splitledger.config.job import Job
 from splitledger.config.timing import PROGRESS_EVERY_S
-from splitledger.hospital.boundary import Boundary, Exchange, Parcel, begin_pass
+from splitledger.hospital.boundary import Boundary, begin_pass
 from splitledger.hospital.home import HomeServer
 from splitledger.hospital.measuring import Measurement
 from splitledger.hospital.settling import Settler
@@ -48,9 +48,6 @@ class Recomputer:
     _boundary: Boundary
     _home: HomeServer
 
-    def __post_init__(self) -> None:
-        self._uplink = asyncio.Lock()
-
     async def saved_step(self, save: Save, state: bytes) -> Recomputed:
         """On the hospital's `state` and the trunk's version that the step read at the time."""
         try:
@@ -66,7 +63,7 @@ class Recomputer:
             async with self._boundary.exchange(server, studies) as exchange:
                 await exchange.ask(Recompute(version, studies, backward=True))
                 granted_s = now_s()
-                await self._upload(exchange, activations)
+                await exchange.upload(activations)
                 feature_gradient = await run(own.turn, await exchange.features())
                 activation_gradient = await exchange.turn_back(feature_gradient)
             gradient = await run(own.finish, activation_gradient)
@@ -94,12 +91,6 @@ class Recomputer:
         with contextlib.suppress(NonFiniteError):
             return await settler.settle(state, version, batches, statistics, has_the_link=True)
         return b""
-
-    async def _upload(self, exchange: Exchange, activations: Parcel) -> None:
-        async with contextlib.AsyncExitStack() as uplink:
-            await exchange.upload(
-                activations, turn=lambda: uplink.enter_async_context(self._uplink)
-            )
 
 
 @dataclass

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from splitledger.concurrency import Signal, Waits, now_s
 from splitledger.errors import FatalError
-from splitledger.hospital.link import Link
+from splitledger.hospital.lanes import Lanes
 from splitledger.hospital.overruns import Overruns
 from splitledger.protocol.entries import Refused
 from splitledger.protocol.steps import Reason
@@ -47,7 +47,7 @@ class Refusals:
             if self._non_finite[batch] == NON_FINITE_TRIES:
                 raise UntrainableError(batch)
 
-    async def keep_telling(self, is_training: Callable[[], bool], link: Link) -> None:
+    async def keep_telling(self, is_training: Callable[[], bool], lanes: Lanes) -> None:
         """Many short waits and a few refusals can add up to a long time without a saved step.
 
         The time that a step's payloads need on a thin link is work, and no wait.
@@ -62,7 +62,7 @@ class Refusals:
         saved, quiet_until_s = self._saved, now_s() + Waits.NOTICE_S
         while True:
             if self._saved != saved:  # the time spent catching up or paused counts too
-                saved, quiet_until_s = self._saved, now_s() + Waits.NOTICE_S + link.crossing_s
+                saved, quiet_until_s = self._saved, now_s() + Waits.NOTICE_S + lanes.crossing_s
             await self._changed.until(is_training)
             if not await self._changed.until(has_moved_on, quiet_until_s - now_s()):
                 # The wait outlasts a pause, as a new one would not be told for some seconds.

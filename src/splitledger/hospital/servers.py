@@ -29,7 +29,7 @@ from splitledger.protocol.ports import DeclinedError, LinkError, Network
 log = logging.getLogger(__name__)
 
 SLOW_STEPS = 6  # in a row at one server, in one direction. Leaving costs a new connection.
-SLOW_STRIPED_STEPS = 32  # likewise. New lanes are slow for seconds, at this server and at the next.
+SLOW_LANE_STEPS = 32  # likewise. New lanes are slow for seconds, at this server and at the next.
 
 
 class Servers:
@@ -43,7 +43,7 @@ class Servers:
         self._unreached: set[str] = set()  # since they last answered
         self._is_trying, self._changed = False, Signal()  # those, in `keep_trying`
         self._were_slow = collections.defaultdict[str, collections.deque[tuple[bool, bool]]](
-            lambda: collections.deque(maxlen=SLOW_STRIPED_STEPS)
+            lambda: collections.deque(maxlen=SLOW_LANE_STEPS)
         )
         self._left_s: dict[str, float] = {}  # when, for a slow path
         self._voted_s = -math.inf  # when a step last did, at any server
@@ -146,9 +146,9 @@ class Servers:
         """Though it has not failed."""
         self.home = self._any()
 
-    def vacate(self, server: str, were_slow: tuple[bool, bool], is_striped: bool = False) -> None:
+    def vacate(self, server: str, were_slow: tuple[bool, bool], has_lanes: bool = False) -> None:
         """Leaves slow servers one by one, and never the last, as the link itself may be slow."""
-        steps = SLOW_STRIPED_STEPS if is_striped else SLOW_STEPS
+        steps = SLOW_LANE_STEPS if has_lanes else SLOW_STEPS
         self._were_slow[server].append(were_slow)
         recent = list(self._were_slow[server])[-steps:]
         # An upload has its server's link to itself, but a download may only be letting others pass.

@@ -75,7 +75,7 @@ def room_bytes(model: TrunkModel, batch_size: int) -> int:
 @dataclass(eq=False)
 class Claim:
     hospital: str
-    size_bytes: int  # of its room, with its stripes
+    size_bytes: int  # of its room
     silent_s: Callable[[], float]
     lease_s: float | None = None  # a step's
     crossing_s: float = 0.0  # that a payload takes on the hospital's own link

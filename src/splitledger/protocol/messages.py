@@ -14,7 +14,7 @@ is followed by a payload of raw bytes. A step is this conversation:
     Vote                ------->    proposes Save, and then Seal
                         <-------    Done
 
-The two large payloads may instead travel in stripes, on other connections: see `stripes.py`.
+The two large payloads may instead travel in pieces, on other connections: see `pieces.py`.
 
 `Done` is not the outcome. A hospital learns outcomes in one way only, as `News` in log order.
 """
@@ -79,12 +79,8 @@ class OtherJob(Tagged, frozen=True):
 # Between a hospital and a trunk server.
 
 
-MOST_STRIPES = 8
-StripeCount = Annotated[int, msgspec.Meta(ge=0, le=MOST_STRIPES)]  # 0 if a payload travels whole
-
-
 class Ticket(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
-    """Names one `Ask` of a hospital, for the stripes that follow its grant."""
+    """Names one `Ask` of a hospital."""
 
     incarnation: Number
     number: Number  # of the asks that this incarnation has made before
@@ -99,7 +95,6 @@ class Ask(Tagged, frozen=True):
     # What the server is to grant, unless its job sets `lease_s`.
     lease_s: Annotated[int, msgspec.Meta(ge=1, le=LONGEST_LEASE_S)] = USUAL_LEASE_S
     crossing_us: Number = 0  # that a payload takes on the hospital's link, if it knows
-    stripes: StripeCount = 0
 
 
 class Recompute(Tagged, frozen=True):
@@ -120,7 +115,7 @@ class Measured(Tagged, frozen=True):
 
 
 class Grant(Tagged, frozen=True):
-    stripes: StripeCount = 0  # no more than were asked for
+    ticket: Number = 0  # which names the pass in its pieces
 
 
 class Redirect(Tagged, frozen=True):
@@ -141,29 +136,22 @@ class Submission(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fi
 class Activations(Tagged, frozen=True):
     spared_bytes: Number = 0  # how much less than the most a sparse cut's payload weighs
     submission: Submission | None = None  # unless the pass is a `Recompute`
+    pool: Number | None = None  # on which the payload comes, unless it comes whole
 
 
-class Stripe(Tagged, frozen=True):
-    """+ Carries one stripe of the activations, or of their gradient: see `stripes.py`."""
+class Lane(Tagged, frozen=True):
+    """Makes its connection a lane: see `pieces.py`."""
 
-    ticket: Ticket
-    index: StripeCount
-
-
-class Listen(Tagged, frozen=True):
-    """Opens a lane, on which the server sends the stripes that have this index."""
-
-    lanes: Ticket  # names the lanes of all indexes together. It is that of their first step.
-    index: StripeCount
+    pool: Number  # is named after the ticket of its first pass
+    is_up: bool  # it carries activations, and not their gradients
 
 
 class Features(Tagged, frozen=True):
-    upload_us: Number = 0  # how long the activations took to arrive, from their first byte
+    upload_us: Number = 0  # how long the activations took to arrive, from their message
 
 
 class FeatureGradient(Tagged, frozen=True):
-    lanes: Ticket | None = None  # on which the hospital listens, if the step has stripes
-    pace_bytes_s: Number = 0  # the most at which the answer is to be sent, unless this is 0
+    pool: Number | None = None  # on which the answer's payload is to come, unless it comes whole
 
 
 class ActivationGradient(Tagged, frozen=True):
@@ -771,8 +759,7 @@ Message = (
     | Grant
     | Redirect
     | Activations
-    | Stripe
-    | Listen
+    | Lane
     | Features
     | FeatureGradient
     | ActivationGradient

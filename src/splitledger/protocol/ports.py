@@ -19,7 +19,7 @@ from typing import Literal, NamedTuple, Protocol, TypeVar, TypeVarTuple
 import msgspec
 
 from splitledger.protocol.messages import Message, RaftRole
-from splitledger.protocol.models import Allocate, Buffer, NonFiniteError, Scores
+from splitledger.protocol.models import Allocate, Arriving, Buffer, Making, NonFiniteError, Scores
 from splitledger.protocol.steps import Blob, Reason
 
 M = TypeVar("M", bound=Message)
@@ -104,20 +104,13 @@ class Channel(Protocol):
         """The size of the last message's payload, until that has been received."""
 
     @property
-    def waiting_bytes(self) -> int:
-        """About how much has arrived already, and waits to be received."""
-
-    @property
     def is_local(self) -> bool:
         """Whether the peer is known to be on this machine, so that no link lies between."""
 
     def silent_s(self) -> float: ...
 
-    def pace(self, bytes_s: int, queue_s: float = 0.0) -> None:
-        """For the rest of the conversation this end sends no faster, unless `bytes_s` is 0.
-
-        It also bears silence for `queue_s` longer, as keepalives may wait so long behind payloads.
-        """
+    def bear(self, queue_s: float) -> None:
+        """Bears silence for so much longer, as keepalives may wait that long behind payloads."""
 
     async def send(self, message: Message, payload: Buffer = b"") -> None: ...
 
@@ -138,6 +131,49 @@ class Channel(Protocol):
 
 
 Handler = Callable[[Channel, Message], Awaitable[None]]
+# Returns once so many of a payload's first bytes may leave. The number is one that `Making` gave.
+Clearing = Callable[[int], Awaitable[None]]
+
+
+class Pool(Protocol):
+    """One end of the lanes in one direction: see `pieces.py`.
+
+    If a lane fails they all end, and every payload that is on its way raises `LinkError`. A call
+    that is cancelled or fails returns only once nothing can touch its payload's memory.
+    """
+
+    @property
+    def is_open(self) -> bool: ...
+
+    @property
+    def is_worn(self) -> bool:
+        """Whether its keys have carried so much that further passes should take a new pool."""
+
+    async def carry(self, channel: Channel) -> None:
+        """Makes a lane of this conversation at once, and returns when the pool has been closed."""
+
+    def close(self) -> None: ...
+
+
+class Outgoing(Pool, Protocol):
+    async def send(
+        self,
+        ticket: int,
+        data: Buffer,
+        making: Making | None = None,
+        rank: float = 0.0,
+        clearing: Clearing | None = None,
+    ) -> None:
+        """Returns once the kernel has taken all of it.
+
+        Of a node's payloads, the one of the lowest `rank` has the link first, and then the oldest.
+        """
+
+
+class Incoming(Pool, Protocol):
+    async def receive(
+        self, ticket: int, into: memoryview, arriving: Arriving | None = None
+    ) -> None: ...
 
 
 class Network(Protocol):
@@ -149,10 +185,16 @@ class Network(Protocol):
         """Learns the addresses of added servers. An address in the node's file takes priority."""
 
     def dial(self, peer: str, purpose: str = "") -> AbstractAsyncContextManager[Channel]:
-        """Holds a conversation, on the connection that was last used for this `purpose` if it can.
+        """Holds a conversation, on a connection that was last used for this `purpose` if it can."""
 
-        TCP keeps a connection's speed in a direction only while it is often used in that direction.
-        """
+    def outgoing(self) -> Outgoing: ...
+
+    def incoming(self, is_expected: Callable[[int], bool]) -> Incoming:
+        """It keeps pieces that come early if their ticket `is_expected`, and drops any others."""
+
+    @property
+    def link_bytes_s(self) -> float:
+        """What this node's own link carries, or infinity unless it has lately been the limit."""
 
     async def serve(self, handler: Handler) -> None:
         """Calls `handler` with the first message of each conversation, until cancelled."""
@@ -283,6 +325,10 @@ class JobRecords(Protocol):
 class Workers(Protocol):
     async def run(self, function: Callable[[*Args], R], *args: *Args) -> R:
         """Computes off the event loop. Cancelled, it returns only once its memory is free."""
+
+
+# The kind of a line that lets out the first bytes of activations, before the rest has been made.
+PART = "ActivationsPart"
 
 
 class Departure(NamedTuple):

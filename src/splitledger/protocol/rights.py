@@ -31,7 +31,7 @@ from splitledger.protocol.messages import (
     Follow,
     Inspect,
     Inventory,
-    Listen,
+    Lane,
     LookAround,
     Message,
     PreVote,
@@ -39,12 +39,11 @@ from splitledger.protocol.messages import (
     Propose,
     Recompute,
     Store,
-    Stripe,
     Version,
 )
 
 _OPENINGS: dict[str, tuple[type[Message], ...]] = {
-    "hospital": (Ask, Stripe, Listen, Recompute, Follow, Propose, AskSnapshots),
+    "hospital": (Ask, Lane, Recompute, Follow, Propose, AskSnapshots),
     "trunk": (
         *(Attach, PreVote, Store, Fetch, AddUp, CheckRound, Version, FetchVersion, FetchLog),
         AskHoldings,

@@ -8,6 +8,12 @@ A message goes down through these, and comes up through them at the other end:
     session.py  TLS itself: compiled from session.c, or else by Python's `ssl`
     tuning.py   what the kernel's TCP is told about a connection that carries payloads
 
+The two large payloads of a pass go around the channel, in pieces (`protocol/pieces.py`):
+
+    pools.py    the lanes of one direction between a hospital and a server
+    outgoing.py the end of those that sends, and incoming.py the end that receives
+    link.py     how fast a node sends on each path, and whose piece goes next
+
 And these decide who may be at the other end, and how it is reached:
 
     door.py     a server's one port, where `serve` hands each caller to the process of its job

@@ -22,7 +22,7 @@ from collections.abc import Iterator
 import msgspec
 
 from splitledger.buffers import aligned_buffer
-from splitledger.config.timing import KEEPALIVE_S, WARM_LANE_S, timing
+from splitledger.config.timing import KEEPALIVE_S, timing
 from splitledger.identity.certificates import Certificate
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import Failure, Message
@@ -42,7 +42,7 @@ _MOST_KEEPALIVES = 1024  # at once, so that a flood of them does not hold the ev
 _SMALL_BYTES = 1 << 15  # a payload this small is sent in one write with its message
 # So much of a larger one is, too. A tensor begins at a page, and OpenSSL's buffer just after one.
 # AMD's Zen 3 copies very slowly between such places, so the other records start in mid-page.
-_SHIFT_BYTES = 1 << 10
+SHIFT_BYTES = 1 << 10
 _BACKLOG_BYTES = 1 << 20
 _BROKEN = (OSError, msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 _decode = msgspec.msgpack.Decoder(Message).decode
@@ -59,8 +59,8 @@ class TlsChannel:
         self.payload_bytes_sent = 0
         self.payload_bytes_received = 0
         self.handshake_cpu_s = 0.0
-        self._carried_bytes = self._pace_bytes_s = 0
-        self._queue_s = self._warm_until_s = 0.0
+        self._carried_bytes = 0
+        self._queue_s = 0.0
         self._socket = connection
         self._loop = asyncio.get_running_loop()
         self._heard_s = self._spoke_s = self._loop.time()
@@ -103,10 +103,6 @@ class TlsChannel:
         return self._unread_bytes
 
     @property
-    def waiting_bytes(self) -> int:
-        return self._socket.waiting_bytes()
-
-    @property
     def is_worn(self) -> bool:
         return self._carried_bytes >= WORN_BYTES
 
@@ -119,7 +115,7 @@ class TlsChannel:
         self._is_opened = is_opened
         self._heard_s = self._spoke_s = self._loop.time()
         self.payload_bytes_sent = self.payload_bytes_received = 0
-        self.pace(0)
+        self._queue_s = 0.0
         self._is_conversing = True
         if not self._keepalive_timer:
             self._keepalive_timer = self._loop.call_later(KEEPALIVE_S, self._keepalive)
@@ -128,12 +124,19 @@ class TlsChannel:
         finally:
             self._is_conversing = False
 
-    def keep_warm(self) -> None:
-        """Goes on with its keepalives for a moment, although its conversation has ended.
+    def lend(self) -> tuple[TlsSocket, bytes]:
+        """Gives up the connection for good, to be a lane. Also returns what it has read ahead."""
+        if self._unread_bytes:
+            raise LinkError(f"{self.peer} sent an unexpected payload")
+        self._unwatch()
+        self._is_conversing, self._socket.is_pumping = False, True
+        return self._socket, self._inbox
 
-        Linux halves a window for each 200 ms and a round trip in which nothing at all is sent.
-        """
-        self._warm_until_s = self._loop.time() + WARM_LANE_S
+    def count(self, size_bytes: int) -> None:
+        """Counts what a lane is about to carry."""
+        if self._carried_bytes >= 2 * WORN_BYTES:
+            raise OSError("a connection has reached the usage limit of its TLS keys")
+        self._carried_bytes += size_bytes
 
     def is_idle(self) -> bool:
         """Still open, and between frames in both directions."""
@@ -169,8 +172,8 @@ class TlsChannel:
             self._wake_reader()  # which meets the failure again
         return self._loop.time() - self._heard_s
 
-    def pace(self, bytes_s: int, queue_s: float = 0.0) -> None:
-        self._pace_bytes_s, self._queue_s = bytes_s, queue_s
+    def bear(self, queue_s: float) -> None:
+        self._queue_s = queue_s
 
     def post(self, message: Message) -> None:
         with contextlib.suppress(LinkError, OSError):
@@ -183,7 +186,6 @@ class TlsChannel:
     async def send(self, message: Message, payload: Buffer = b"") -> None:
         head = self._begin_frame(message, len(payload))
         try:
-            self._socket.tuning.limit_rate(self._pace_bytes_s)
             if len(payload) <= _SMALL_BYTES:
                 await self._write(head + payload)
             else:
@@ -191,8 +193,8 @@ class TlsChannel:
                 self._socket.tuning.limit_backlog(
                     min(_BACKLOG_BYTES, max(PUMPED_BYTES, len(payload) // 4))
                 )
-                await self._write(head + payload[:_SHIFT_BYTES])
-                await self._write(memoryview(payload)[_SHIFT_BYTES:])
+                await self._write(head + payload[:SHIFT_BYTES])
+                await self._write(memoryview(payload)[SHIFT_BYTES:])
         except OSError as error:
             raise LinkError(str(error)) from None
         self._end_frame(len(payload))
@@ -285,11 +287,11 @@ class TlsChannel:
 
     def _keepalive(self) -> None:
         self._keepalive_timer = None
-        if not self._is_conversing and self._loop.time() > self._warm_until_s:
+        if not self._is_conversing:
             return
         if self._loop.time() - self._spoke_s > KEEPALIVE_S / 2:
             self._spoke_s = self._loop.time()
-            if not self._mid_send and not (self._is_conversing and self._is_deaf()):
+            if not self._mid_send and not self._is_deaf():
                 self._send_keepalive()
         self._keepalive_timer = self._loop.call_at(self._spoke_s + KEEPALIVE_S, self._keepalive)
 

@@ -62,7 +62,10 @@ from splitledger.protocol.sightings import Sightings
 from splitledger.transport.bypass import Bypass
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.crowding import Crowding, close_idle
+from splitledger.transport.incoming import Incoming
 from splitledger.transport.limits import CORE_ANSWER_BYTES, ConnectionLimits
+from splitledger.transport.link import Link
+from splitledger.transport.outgoing import Outgoing
 from splitledger.transport.routes import (
     Routes,
     accept,
@@ -111,7 +114,7 @@ class TlsNetwork:
         self._listen = listen
         self._routes, self._tunnels = Routes(proxy), Tunnels()
         self.bypass: Bypass | None = None  # only in a trunk server's `serve`
-        self._limits = ConnectionLimits()
+        self._limits, self._link = ConnectionLimits(), Link()
         self.trust = trust or Trust(credentials)
         self.sightings = Sightings()
         self._is_of_the_core = role_of(self.trust.own.name) != "hospital"
@@ -157,16 +160,24 @@ class TlsNetwork:
                 self._close_idle(peer)  # whatever broke this one has likely broken them all
             raise
         self.trust.note_answer()
-        # A worn one is not used again, but closing it now could lose the end of a stripe.
+        # A worn one is not used again, but closing it now could lose the end of its last frame.
         # Nor is a bypass used again, or it would outlast the cut.
         idle = self._idle[peer, "worn" if channel.is_worn else purpose]
         if way == purpose and len(idle) < _MAX_IDLE:
             idle.append((channel, now_s()))
-            if purpose:
-                channel.keep_warm()
         else:
             channel.close()
         self._close_expired()
+
+    def outgoing(self) -> Outgoing:
+        return Outgoing(self.trust.holds, self._link)
+
+    def incoming(self, is_expected: Callable[[int], bool]) -> Incoming:
+        return Incoming(self.trust.holds, is_expected)
+
+    @property
+    def link_bytes_s(self) -> float:
+        return self._link.bytes_s
 
     async def swap_lists(self, server: str) -> Revoked:
         """Returns a server's revocation lists, and gives it this node's."""

@@ -19,6 +19,7 @@ enum {
     CHUNK_BYTES = 1 << 18, /* which stays in the processor's cache */
     RECORD_BYTES = 1 << 14,
     FRAMING_BYTES = 22,    /* a record's header, type and tag */
+    MOST_PARTS = 32,
     BRIEF_BYTES = 1 << 15, /* so little is moved sooner than Python's lock is handed over */
 };
 
@@ -38,6 +39,7 @@ typedef struct {
 } Session;
 
 static BIO_METHOD *queues;
+static PyObject *session_type;
 
 static size_t least(size_t one, size_t other) { return one < other ? one : other; }
 
@@ -229,6 +231,90 @@ static PyObject *write_from(Session *self, PyObject *arguments) {
     return move(self, arguments, "y*i", write_for);
 }
 
+/* Several connections' parts of a payload, for which Python's lock is handed over only once. */
+
+typedef struct {
+    Session *session;
+    Py_buffer buffer;
+    size_t done;
+    int has_failed;
+} Part;
+
+static void move_part(Part *part, Loop *loop) {
+    Session *self = part->session;
+    int error = 0;
+    if (!*self->failure)
+        part->done += loop(self, (char *)part->buffer.buf + part->done,
+                           part->buffer.len - part->done, 0, &error);
+    part->has_failed = *self->failure || (error && error != EAGAIN);
+    release_if_empty(&self->incoming);
+    release_if_empty(&self->outgoing);
+}
+
+static int is_whole(Part *part) { return part->done == (size_t)part->buffer.len; }
+
+static void write_parts(Part *parts, int count, int for_ms) {
+    for (Part *part = parts; part < parts + count; part++)
+        if (part == parts || part[-1].session != part->session || is_whole(part - 1))
+            move_part(part, write_for);
+}
+
+static void read_parts(Part *parts, int count, int for_ms) {
+    struct pollfd watched[MOST_PARTS];
+    long until_ms = now_ms() + for_ms, left_ms;
+    for (int n = 0; n < count; n++)
+        watched[n] = (struct pollfd){parts[n].session->socket, POLLIN, POLLIN};
+    for (int open = count;;) {
+        for (int n = 0; n < count; n++) {
+            if (watched[n].revents)
+                move_part(parts + n, read_for);
+            if (parts[n].has_failed)
+                return;
+            if (watched[n].fd >= 0 && is_whole(parts + n))
+                watched[n].fd = -1, open--;
+        }
+        if (!open || (left_ms = until_ms - now_ms()) <= 0 || poll(watched, count, left_ms) <= 0)
+            return;
+    }
+}
+
+static PyObject *move_each(PyObject *arguments, const char *format, void move(Part *, int, int)) {
+    Part parts[MOST_PARTS] = {0};
+    PyObject *pairs, *counts = NULL;
+    int count = 0, for_ms = 0;
+    if (!PyArg_ParseTuple(arguments, "O!|i", &PyTuple_Type, &pairs, &for_ms))
+        return NULL;
+    if (PyTuple_Size(pairs) > MOST_PARTS)
+        return PyErr_Format(PyExc_ValueError, "more than %d parts", MOST_PARTS);
+    while (count < PyTuple_Size(pairs) &&
+           PyArg_ParseTuple(PyTuple_GetItem(pairs, count), format, session_type,
+                            &parts[count].session, &parts[count].buffer))
+        count++;
+    if (!PyErr_Occurred()) {
+        PyThreadState *thread = PyEval_SaveThread();
+        ERR_clear_error();
+        move(parts, count, for_ms);
+        PyEval_RestoreThread(thread);
+        counts = PyList_New(count);
+    }
+    for (int n = 0; n < count; n++) {
+        if (counts && parts[n].has_failed && !parts[n].done && raises(parts[n].session, EPIPE))
+            Py_CLEAR(counts);
+        else if (counts)
+            PyList_SetItem(counts, n, PyLong_FromSize_t(parts[n].done));
+        PyBuffer_Release(&parts[n].buffer);
+    }
+    return counts;
+}
+
+static PyObject *read_each(PyObject *module, PyObject *arguments) {
+    return move_each(arguments, "O!w*", read_parts);
+}
+
+static PyObject *write_each(PyObject *module, PyObject *arguments) {
+    return move_each(arguments, "O!y*", write_parts);
+}
+
 static PyObject *flush(Session *self, PyObject *nothing) {
     int error = drain(self);
     release_if_empty(&self->outgoing);
@@ -365,7 +451,12 @@ static PyType_Slot slots[] = {
     {Py_tp_new, new_session}, {Py_tp_dealloc, free_session}, {Py_tp_methods, methods}, {0}};
 static PyType_Spec session = {
     "splitledger.transport._session.Session", sizeof(Session), 0, Py_TPFLAGS_DEFAULT, slots};
-static PyMethodDef functions[] = {{"load_context", load_context, METH_VARARGS}, {0}};
+static PyMethodDef functions[] = {
+    {"load_context", load_context, METH_VARARGS},
+    {"read_each", read_each, METH_VARARGS},
+    {"write_each", write_each, METH_VARARGS},
+    {0},
+};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_session", NULL, -1, functions};
 
 PyMODINIT_FUNC PyInit__session(void) {
@@ -374,9 +465,9 @@ PyMODINIT_FUNC PyInit__session(void) {
     BIO_meth_set_read(queues, take_incoming);
     BIO_meth_set_write(queues, add_outgoing);
     BIO_meth_set_ctrl(queues, control);
-    PyObject *module = PyModule_Create(&definition), *type = PyType_FromSpec(&session);
-    if (!module || !type || PyModule_AddObjectRef(module, "Session", type))
+    PyObject *module = PyModule_Create(&definition);
+    if (!module || !(session_type = PyType_FromSpec(&session)) ||
+        PyModule_AddObjectRef(module, "Session", session_type))
         Py_CLEAR(module);
-    Py_XDECREF(type);
     return module;
 }

@@ -6,11 +6,9 @@ node can use many cores. All failures are `OSError`s.
 """
 
 import contextlib
-import fcntl
 import socket
-import sys
-import termios
 import threading
+from collections.abc import Iterator, Sequence
 from typing import Literal
 
 from splitledger.errors import BadInputError
@@ -19,14 +17,15 @@ from splitledger.identity.credentials import Credentials, copied_to_memory
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.release import WIRE_LABEL
 from splitledger.threads import Threads
+from splitledger.transport import session as sessions
 from splitledger.transport.session import Session, Sessions, sessions_with
 from splitledger.transport.tuning import Tuning
 
-PUMPED_BYTES = 3 << 17  # less is not worth waking a thread for, and every stripe is more
+PUMPED_BYTES = 3 << 17  # less is not worth waking a thread for
 _TURN_MS = 100  # then the event loop has the connection back, to send a keepalive or to give up
 # A pump on a thin link mostly sleeps, so there is one for each payload that a budget is likely to
 # admit, however few the cores. They are started as they are needed.
-_PUMPS = Threads(256, "pumps")
+PUMPS = Threads(256, "pumps")
 
 Direction = Literal["pump_in", "pump_out"]
 
@@ -77,13 +76,6 @@ class TlsSocket:
     def fileno(self) -> int:
         return self._plain.fileno()
 
-    def waiting_bytes(self) -> int:
-        """Returns how much the kernel has received that nobody has read."""
-        with contextlib.suppress(OSError, ValueError):  # it is closed, as the next read will find
-            count = fcntl.ioctl(self._plain, termios.FIONREAD, bytes(4))
-            return int.from_bytes(count, sys.byteorder)
-        return 0
-
     def hang_up(self) -> None:
         """Whoever is using the connection, at either end, finds that it has ended."""
         with contextlib.suppress(OSError):
@@ -118,18 +110,50 @@ class TlsSocket:
         """Returns whether the socket has taken all that was written."""
         return not self.is_pumping and self._session.flush()
 
+    def read_for(self, buffer: memoryview, for_ms: int) -> int:
+        """This and the next four are for whoever has the connection while `is_pumping` is set."""
+        with self._pump_lock:
+            return self._session.read_into(buffer, for_ms)
+
+    def write_for(self, data: Buffer, for_ms: int) -> int:
+        with self._pump_lock:
+            return self._session.write(data, for_ms)
+
+    def flush_for(self, for_ms: int) -> bool:
+        with self._pump_lock:
+            if not self._session.flush():
+                self._session.write(b"", for_ms)
+            return self._session.flush()
+
+    @staticmethod
+    def read_each(parts: Sequence[tuple["TlsSocket", memoryview]], for_ms: int) -> list[int]:
+        with TlsSocket._locked([connection for connection, _ in parts]):
+            return sessions.read_each([(each._session, into) for each, into in parts], for_ms)
+
+    @staticmethod
+    def write_each(parts: Sequence[tuple["TlsSocket", Buffer]]) -> list[int]:
+        with TlsSocket._locked([connection for connection, _ in parts]):
+            return sessions.write_each([(each._session, data) for each, data in parts])
+
+    @staticmethod
+    @contextlib.contextmanager
+    def _locked(connections: list["TlsSocket"]) -> Iterator[None]:
+        locks = {each._pump_lock: None for each in connections}
+        for lock in locks:
+            lock.acquire()
+        try:
+            yield
+        finally:
+            for lock in locks:
+                lock.release()
+
     async def pump(self, direction: Direction, buffer: memoryview) -> int:
         """Like `read_into` or `write`, on a thread that waits for the socket for one turn."""
         if self.is_pumping:
             raise OSError("a large payload is on its way in the other direction")
         self.is_pumping = True
         try:
-            return await _PUMPS.run(self._pump, direction, buffer)
+            move = self.read_for if direction == "pump_in" else self.write_for
+            return await PUMPS.run(move, buffer, _TURN_MS)
         finally:
             self.is_pumping = False
-
-    def _pump(self, direction: Direction, buffer: memoryview) -> int:
-        with self._pump_lock:
-            if direction == "pump_in":
-                return self._session.read_into(buffer, _TURN_MS)
-            return self._session.write(buffer, _TURN_MS)

@@ -1,27 +1,38 @@
-"""Tells the kernel how to carry payloads on one connection. None of this needs a privilege."""
+"""Tells the kernel how to carry payloads on one connection, and asks how that has gone.
+
+None of this needs a privilege.
+"""
 
 import contextlib
+import math
 import socket
 import struct
 import time
 
+from splitledger.protocol.speeds import Look
 from splitledger.transport.routes import is_local
 
 _SO_MAX_PACING_RATE = 47  # from <asm-generic/socket.h>, as `socket` does not name it
 _TCP_NOTSENT_LOWAT = 25  # from <linux/tcp.h>, as not every Python names it
 _PACING_RATE = struct.Struct("104xQ")  # in `struct tcp_info`
+# Likewise: snd_mss, unacked, sacked, rtt, total_retrans, bytes_acked and min_rtt.
+_COUNTERS = struct.Struct("16xI4xII36xI28xI16xQ20xI")
+_WINDOW = struct.Struct("16xI4xI52xI")  # snd_mss, unacked and snd_cwnd
 _CONGESTION = socket.IPPROTO_TCP, socket.TCP_CONGESTION
 _WINDOW_BYTES = 4 << 20
 RENEW_BBR_S = 8.0  # it pauses after 10 s
 _NEAR_THE_PACE = 0.7  # as BBR goes at three quarters of the path's speed in one round trip of eight
+_FEW_BYTES = 1 << 10  # so little is keepalives, whose acknowledgements are delayed
+_NO_LIMIT_BYTES_S = 1 << 31
 
 
 class Tuning:
     def __init__(self, plain: socket.socket) -> None:
         self._plain = plain
-        self._bytes_s = self._backlog_bytes = 0
+        self._bytes_s = self._backlog_bytes = self._arrived_bytes = self._lost_packets = 0
         self._is_window_open = False
         self._renewed_s = time.monotonic()
+        self.is_busy = False  # it had packets on their way at the last look
         self._has_a_link = True
         with contextlib.suppress(OSError):  # it is broken, as its first use will find
             self._has_a_link = not is_local(plain)
@@ -31,6 +42,12 @@ class Tuning:
         if size_bytes != self._backlog_bytes and self._plain.family != socket.AF_UNIX:
             self._plain.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, size_bytes)
             self._backlog_bytes = size_bytes
+
+    def room_bytes(self) -> float:
+        """Returns how much it could put on the wire now, or else within half a round trip."""
+        facts = self._plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _WINDOW.size)
+        packet_bytes, unacked, window = _WINDOW.unpack(facts.ljust(_WINDOW.size, b"\0"))
+        return max(window - unacked, window // 2) * packet_bytes or math.inf
 
     def open_window(self) -> None:
         """Lets much come at once, or the sender would take a new connection for a slow link.
@@ -42,18 +59,37 @@ class Tuning:
                 self._plain.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, least_bytes)
             self._is_window_open = True
 
-    def limit_rate(self, bytes_s: int) -> None:
-        """Has the kernel space the packets of what is about to be sent. 0 lifts the limit."""
+    def look(self) -> Look:
+        try:
+            facts = self._plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _COUNTERS.size)
+        except OSError:  # it is closed, or this kernel does not tell
+            facts = b""
+        packet_bytes, unacked, sacked, trip_us, lost, acked_bytes, least_us = _COUNTERS.unpack(
+            facts.ljust(_COUNTERS.size, b"\0")
+        )
+        arrived_bytes = max(self._arrived_bytes, acked_bytes + sacked * packet_bytes)
+        new_bytes, self._arrived_bytes = arrived_bytes - self._arrived_bytes, arrived_bytes
+        lost_bytes, self._lost_packets = (lost - self._lost_packets) * packet_bytes, lost
+        self.is_busy = unacked > 1
+        new_bytes = new_bytes if new_bytes > _FEW_BYTES else 0
+        return Look(new_bytes, lost_bytes, (trip_us - least_us) / 1e6, least_us / 1e6)
+
+    def limit_rate(self, bytes_s: float, usual_bytes_s: float) -> None:
+        """Has the kernel space the packets of what is about to be sent.
+
+        `usual_bytes_s` is what the connection is to carry in the long run.
+        """
         if not self._has_a_link:  # and so no queue to keep short
             return
+        limit = int(bytes_s) if bytes_s < _NO_LIMIT_BYTES_S else 0
         with contextlib.suppress(OSError):  # it is closed, or this kernel cannot
-            if bytes_s != self._bytes_s:
-                self._plain.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, bytes_s or -1)
-                self._bytes_s = bytes_s
-            if bytes_s and time.monotonic() > self._renewed_s + RENEW_BBR_S:
-                self._spare_it_the_pause()
+            if limit != self._bytes_s:
+                self._plain.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, limit or -1)
+                self._bytes_s = limit
+            if time.monotonic() > self._renewed_s + RENEW_BBR_S:
+                self._spare_it_the_pause(usual_bytes_s)
 
-    def _spare_it_the_pause(self) -> None:
+    def _spare_it_the_pause(self, bytes_s: float) -> None:
         """Starts BBR afresh, if that is this connection's algorithm and our pace is its limit.
 
         Every 10 s BBR sends next to nothing for 200 ms and a round trip, to empty the queue that it
@@ -66,7 +102,7 @@ class Tuning:
             self._renewed_s = time.monotonic()
             return
         facts = self._plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _PACING_RATE.size)
-        if _PACING_RATE.unpack(facts)[0] >= _NEAR_THE_PACE * self._bytes_s:
+        if _PACING_RATE.unpack(facts)[0] >= _NEAR_THE_PACE * bytes_s:
             self._renewed_s = time.monotonic()
             with socket.socket() as trial:  # raises if we would not be allowed to return to it
                 trial.setsockopt(*_CONGESTION, algorithm)

@@ -7,9 +7,7 @@ from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig, host_of
 from splitledger.process import NODE_BYTES, usable_memory_bytes
 from splitledger.protocol.budget import budget_for, for_rounds
-from splitledger.protocol.messages import MOST_STRIPES
 from splitledger.protocol.models import TrunkSizes
-from splitledger.transport.session import CHUNK_BYTES
 from splitledger.trunk.forks import beside_a_pass, beside_the_rounds
 
 log = logging.getLogger(__name__)
@@ -60,4 +58,4 @@ def computing_at_once(job: Job, cores: int) -> int:
 
 
 def _whole_bytes(sizes: TrunkSizes) -> int:
-    return sizes.pass_bytes + beside_a_pass(sizes.weights_bytes) + MOST_STRIPES * CHUNK_BYTES
+    return sizes.pass_bytes + beside_a_pass(sizes.weights_bytes)

@@ -79,7 +79,6 @@ class ServerPorts:
     is_under_serve: bool = False
     zones: Zones = NO_ZONES  # of its node file
     sightings: Sightings = field(default_factory=Sightings)
-    stripe_bytes: int = 0  # that a connection takes while it moves a stripe of a payload
     aside: Allocate | None = None  # makes memory on its disk, for large blobs that it fetches
     # These two notice what another program has done to its files: see `storage/stamps.py`.
     stamp_of_part: Callable[[int], object] = lambda _: None

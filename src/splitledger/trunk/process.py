@@ -46,7 +46,6 @@ from splitledger.storage.stamps import WatchedRecords, stamp_of
 from splitledger.storage.stored_note import StoredNote
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.routes import is_inbox
-from splitledger.transport.session import CHUNK_BYTES
 from splitledger.transport.upkeep import keep_up, watch
 from splitledger.trunk.calls import AwaitedWorkers
 from splitledger.trunk.capacity import (
@@ -295,7 +294,6 @@ async def _live(
                 is_under_serve=is_inbox(config.listen or ""),
                 zones=config.zones,
                 sightings=network.sightings,
-                stripe_bytes=CHUNK_BYTES,
                 aside=functools.partial(allocate_aside, config.state),
                 stamp_of_part=lambda number: stamp_of(part_path(state, number)),
                 are_records_as_written=records.are_as_written,

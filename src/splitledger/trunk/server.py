@@ -66,12 +66,12 @@ from splitledger.trunk.membership.stranding import Stranding
 from splitledger.trunk.passes.admission import Admission
 from splitledger.trunk.passes.computing import Computing
 from splitledger.trunk.passes.groups import Groups
+from splitledger.trunk.passes.lanes import Lanes
 from splitledger.trunk.passes.proposals import Proposals
 from splitledger.trunk.passes.saving import Saving
 from splitledger.trunk.passes.serving import Passes
 from splitledger.trunk.passes.shares import ENTRY_BYTES, Shares
 from splitledger.trunk.passes.statistics import Statistics
-from splitledger.trunk.passes.stripes import Stripes
 from splitledger.trunk.passes.watch import Watch
 from splitledger.trunk.probes import Probes
 from splitledger.trunk.share import Closing
@@ -159,16 +159,17 @@ class TrunkServer(Keeper):
             self._tasks,
         )
         self.share_with(open_jobs=1)
-        limit_bytes = self._budget.limit_bytes
         self._admission = admission = Admission(
-            self._budget, job.in_flight, job.usual_lease_s, self._situation, self._is_misplaced
+            self._budget,
+            job.in_flight,
+            job.usual_lease_s,
+            self._situation,
+            self._is_misplaced,
+            lanes=Lanes(ports.network),
         )
+        self._payload_bytes = job.batch_size * model.cut.activation_bytes
         self._shares = shares = Shares(job.in_flight)
         self._statistics = Statistics(state, replicas)
-        # Stripes never take the room that a budget has for its first two passes.
-        striped_bytes = pass_bytes + messages.MOST_STRIPES * ports.stripe_bytes
-        has_room = limit_bytes // striped_bytes >= min(2, self._most_passes)
-        self._stripes = Stripes(messages.MOST_STRIPES if has_room else 0, ports.stripe_bytes)
         saving = Saving(name, self._groups)
         self._computing = Computing(
             model, admission, versions, saving, self._statistics, ports.passes, job.lease_s
@@ -183,7 +184,6 @@ class TrunkServer(Keeper):
             proposals,
             shares,
             self._statistics,
-            self._stripes,
             self._watch,
             self._computing,
             job.lease_s,
@@ -317,20 +317,14 @@ class TrunkServer(Keeper):
         )
 
     async def _converse(self, channel: Channel, opening: Message) -> None:
-        # A stripe that a pass expects costs nothing of its hospital's share, as the `Ask` has.
-        is_paid_for = isinstance(opening, messages.Probe) or (
-            isinstance(opening, messages.Stripe) and self._stripes.expects(channel.peer, opening)
-        )
-        if role_of(channel.peer) == "hospital" and not is_paid_for:
+        if role_of(channel.peer) == "hospital" and not isinstance(opening, messages.Probe):
             await self._shares.conversations.take(channel.peer)
             await self._require_admitted(channel.peer)
         match opening:
             case messages.Ask():
                 await self._passes.train(channel, opening)
-            case messages.Stripe():
-                await self._stripes.take(channel, opening)
-            case messages.Listen():
-                await self._stripes.carry(channel, opening)
+            case messages.Lane():
+                await self._admission.lanes.carry(channel, opening)
             case messages.Recompute():
                 with self._attendance.recomputing(channel):
                     await self._passes.recompute(channel, opening)
@@ -470,9 +464,9 @@ class TrunkServer(Keeper):
     def _upload_s(self) -> float:
         """Returns for how long one step's activations fill this server's inbound link.
 
-        That is 0 as long as the transport does not measure the link: see journal/one-credit.md.
+        A server measures what it sends, and takes its link to be as fast in both directions.
         """
-        return 0.0
+        return self._payload_bytes / self._ports.network.link_bytes_s
 
     def _in_flight_of(self, hospital: str) -> int:
         job = self._job

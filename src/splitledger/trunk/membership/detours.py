@@ -29,7 +29,15 @@ from splitledger.config.timing import (
 )
 from splitledger.protocol.machines import FEWEST_ZONES
 from splitledger.protocol.messages import Examine, Examined
-from splitledger.protocol.ports import Channel, DeclinedError, Handler, LinkError, Network
+from splitledger.protocol.ports import (
+    Channel,
+    DeclinedError,
+    Handler,
+    Incoming,
+    LinkError,
+    Network,
+    Outgoing,
+)
 from splitledger.trunk.membership.peers import Peers
 
 log = logging.getLogger(__name__)
@@ -52,6 +60,16 @@ class Detours:
 
     def learn(self, addresses: Mapping[str, str]) -> None:
         self._network.learn(addresses)
+
+    def outgoing(self) -> Outgoing:
+        return self._network.outgoing()
+
+    def incoming(self, is_expected: Callable[[int], bool]) -> Incoming:
+        return self._network.incoming(is_expected)
+
+    @property
+    def link_bytes_s(self) -> float:
+        return self._network.link_bytes_s
 
     async def serve(self, handler: Handler) -> None:
         await self._network.serve(handler)

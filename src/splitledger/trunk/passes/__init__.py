@@ -5,7 +5,7 @@ serving.py    the conversation with the hospital: from its ask to its vote
 admission.py  the memory that a pass holds, and its lease
 watch.py      ends a pass whose step is over, or whose server is cut off
 computing.py  the pass itself: forward and backward, with their payloads
-stripes.py    moves the activations and their gradient, on one connection or on several
+lanes.py      moves the activations and their gradient, on one connection or on several
 saving.py     makes the `Save`
 groups.py     keeps the gradient on several disks, alone or in a sum with others
 proposals.py  proposes `Save` and `Seal`, or `Refuse`, until the log has decided

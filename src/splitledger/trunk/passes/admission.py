@@ -14,7 +14,7 @@ import logging
 import math
 import traceback
 from collections.abc import AsyncIterator, Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from splitledger.concurrency import Signal, now_s
 from splitledger.config.timing import LONGEST_ASK_S, MEMORY_WAIT_S, timing
@@ -23,7 +23,7 @@ from splitledger.protocol.messages import ActivationGradient, Activations, Grant
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Channel, DeclinedError
 from splitledger.protocol.timetable import Situation, Timetable
-from splitledger.trunk.passes.stripes import Whole
+from splitledger.trunk.passes.lanes import Lanes, Payloads
 
 log = logging.getLogger(__name__)
 
@@ -42,12 +42,12 @@ class Granted:
     channel: Channel
     expires_s: float
     claim: Claim
-    payloads: Whole
+    payloads: Payloads
     voted_s: float = 0.0
 
-    async def announced(self, stripes: int = 0) -> Activations:
+    async def announced(self) -> Activations:
         """Sends the grant, and returns the message that precedes the activations."""
-        await self.channel.send(Grant(stripes))
+        await self.channel.send(Grant(self.payloads.ticket))
         reach("trunk.granted")
         with self.hospitals_turn():
             return await self.channel.receive(Activations)
@@ -75,6 +75,7 @@ class Admission:
     _usual_lease_s: float
     _situation: Callable[[], Situation]
     _is_misplaced: Callable[[str], bool] = lambda hospital: False  # its home is elsewhere
+    lanes: Lanes = field(kw_only=True)
 
     def __post_init__(self) -> None:
         self._timetable = Timetable(self.budget, self._in_flight, self._usual_lease_s)
@@ -146,7 +147,6 @@ class Admission:
     async def admit(
         self,
         channel: Channel,
-        stripes_bytes: int = 0,
         lease_s: float | None = None,
         crossing_s: float = 0.0,
     ) -> AsyncIterator[Granted]:
@@ -155,7 +155,7 @@ class Admission:
         A step that leaves the block without an error keeps its credit, for `awaiting_vote`.
         """
         budget, timetable, granted, is_done = self.budget, self._timetable, None, False
-        size_bytes = budget.room_bytes + stripes_bytes
+        size_bytes = budget.room_bytes
         claim = Claim(channel.peer, size_bytes, channel.silent_s, lease_s, crossing_s, now_s())
         if not timetable.may_ask(channel.peer):
             raise DeclinedError("no-room")
@@ -168,7 +168,8 @@ class Admission:
                 expires_s = now_s() + (lease_s or math.inf)
                 if lease_s and claim in self._deadlines:
                     deadline.reschedule(expires_s)
-                yield (granted := Granted(channel, expires_s, claim, Whole(channel)))
+                with self.lanes.payloads(channel) as payloads:
+                    yield (granted := Granted(channel, expires_s, claim, payloads))
             is_done = True
         except BaseException as error:
             _free_buffers(error)

@@ -5,6 +5,7 @@ then goes forward again, on the same version, which gives the same bits.
 """
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -63,8 +64,23 @@ class Computing:
         self, granted: Granted, announced: Activations, step: Step, studies: int
     ) -> Kept:
         """The large buffers are this function's locals, so they are gone before their grant is."""
-        activations = await self._receive_activations(granted, studies, announced)
+        head_start: list[Served] = []
+
+        def weights() -> Buffer:
+            head_start.append(self._versions.newest)
+            return head_start[0].weights
+
+        activations = await self._receive_activations(granted, studies, announced, weights)
         served = self._versions.newest  # chosen as late as can be, to be the least stale
+        if head_start and head_start[0].version >= served.version - 1:
+            served = head_start[0]
+        head_start.clear()
+        async with contextlib.aclosing(granted.payloads):
+            return await self._train_on(granted, served, activations, step, studies)
+
+    async def _train_on(
+        self, granted: Granted, served: Served, activations: Buffer, step: Step, studies: int
+    ) -> Kept:
         gradients, norm = await self._there_and_back(granted, served, activations, studies)
         said = ActivationGradient(served.version, self._saving.named(step, gradients).digest)
         sending = asyncio.create_task(granted.send_last(said, gradients.of_activations))
@@ -81,7 +97,8 @@ class Computing:
         """Its copy of the weights is a local, and so is gone before its grant is."""
         if request.backward:
             served = await self._versions.served_at(request.version)
-            await self._pass_again(granted, served, request.studies)
+            async with contextlib.aclosing(granted.payloads):
+                await self._pass_again(granted, served, request.studies)
         else:
             served = await self._versions.to_score_on(granted.channel.peer, request.version)
             run = self._measure if request.measures else self._infer
@@ -114,10 +131,14 @@ class Computing:
         features = await self._compute(self._model.infer, served.weights, activations, statistics)
         self._admission.release_workspace(granted)
         with granted.hospitals_turn():
-            await granted.channel.send(Features(), features)
+            await granted.channel.send(Features(microseconds(granted.payloads.upload_s)), features)
 
     async def _receive_activations(
-        self, granted: Granted, studies: int, announced: Activations | None = None
+        self,
+        granted: Granted,
+        studies: int,
+        announced: Activations | None = None,
+        weights: Callable[[], Buffer] | None = None,
     ) -> Buffer:
         """Sends the grant first, unless the activations have been `announced` already."""
         cut, announced = self._model.cut, announced or await granted.announced()
@@ -125,8 +146,13 @@ class Computing:
         if not cut.may_weigh(studies, size_bytes):
             raise DeclinedError("forbidden")
         room = self._model.room(size_bytes)
+        arriving = (
+            self._model.arriving(room, weights)
+            if room and weights and announced.pool is not None
+            else None
+        )
         with granted.hospitals_turn():
-            activations = await granted.payloads.receive(size_bytes, room)
+            activations = await granted.payloads.receive(announced.pool, size_bytes, room, arriving)
         if len(cut.split(activations)) != studies:
             raise DeclinedError("forbidden")
         granted.claim.is_uploaded = True
@@ -149,7 +175,7 @@ class Computing:
             with granted.hospitals_turn():
                 await channel.send(said, features)
                 reach("trunk.forwarded")
-                granted.payloads.wish = await channel.receive(FeatureGradient)
+                granted.payloads.answer_on((await channel.receive(FeatureGradient)).pool)
                 pulled = await channel.receive_payload(studies * self._model.cut.feature_bytes)
         finally:
             granted.claim.drop_graph = None
@@ -160,7 +186,7 @@ class Computing:
                 log.warning("refuses a step, as the trunk gave other features the second time")
                 raise DeclinedError("model-failed")
         began_s = now_s()
-        gradients = await self._compute(graph[0].finish, pulled)
+        gradients = await self._compute(graph[0].finish, pulled, None, granted.payloads.leaving)
         self.backward.note(began_s)
         reach("trunk.backwarded")
         return gradients, graph[0].gradient_norm

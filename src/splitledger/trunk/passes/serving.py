@@ -53,7 +53,6 @@ from splitledger.trunk.passes.retired import RetiredHospitals
 from splitledger.trunk.passes.saving import Saving
 from splitledger.trunk.passes.shares import Shares
 from splitledger.trunk.passes.statistics import Statistics
-from splitledger.trunk.passes.stripes import Stripes
 from splitledger.trunk.passes.watch import Watch
 
 log = logging.getLogger(__name__)
@@ -70,7 +69,6 @@ class Passes:
     _proposals: Proposals
     _shares: Shares
     _statistics: Statistics
-    _stripes: Stripes
     _watch: Watch
     _computing: Computing
     _lease_s: float | None  # the job's
@@ -113,9 +111,8 @@ class Passes:
     ) -> Granted:
         """Nothing has been read yet, and there is no lease, so waiting costs the step nothing."""
         hospital, state = channel.peer, self._log.state
-        stripes_bytes = min(ask.stripes, self._stripes.most) * self._stripes.each_bytes
         lease_s, crossing_s = self._lease_s or ask.lease_s, ask.crossing_us / 1e6
-        admitting = self._admission.admit(channel, stripes_bytes, lease_s, crossing_s)
+        admitting = self._admission.admit(channel, lease_s, crossing_s)
         until_s = now_s() + LONGEST_ASK_S
         async with (
             self._while_open(_last_step_of(hospital, ask)),
@@ -132,7 +129,7 @@ class Passes:
         self, granted: Granted, ask: Ask, memory: contextlib.AsyncExitStack
     ) -> Step:
         channel, hospital, state = granted.channel, granted.channel.peer, self._log.state
-        announced, submission = await self._open(granted, ask, memory)
+        announced, submission = await self._open(granted, ask)
         step = submission.step
         try:
             studies = studies_in(step.batch, state.accounts[hospital].studies, state.batch_size)
@@ -154,18 +151,15 @@ class Passes:
         self._saving.save(kept, save)
         return step
 
-    async def _open(
-        self, granted: Granted, ask: Ask, memory: contextlib.AsyncExitStack
-    ) -> tuple[Activations, Submission]:
+    async def _open(self, granted: Granted, ask: Ask) -> tuple[Activations, Submission]:
         """Sends the grant, and opens the step that the hospital then names.
 
         A hospital may hang up instead, if it has no step for the grant. That costs no entry. On a
         cut link it cannot, and has no step to have refused either, so its silence counts instead.
         """
         channel, granted_ahead_s = granted.channel, day_ahead_s()
-        hospital, stripes = channel.peer, min(ask.stripes, self._stripes.most)
+        hospital = channel.peer
         self._require_in_touch()
-        granted.payloads = memory.enter_context(self._stripes.expected(channel, ask, stripes))
         # On a thin link, its keepalives may wait behind the payloads of its other steps.
         queue_s = min(LONGEST_QUEUE_S, (self._log.state.in_flight - 1) * ask.crossing_us / 1e6)
         patience_s = timing().silence_s + queue_s
@@ -173,11 +167,12 @@ class Passes:
             self._while_open(_last_step_of(hospital, ask)),
             self._watch.declining("hospital-silent", lambda: channel.silent_s() >= patience_s),
         ):
-            announced = await granted.announced(stripes)
+            announced = await granted.announced()
         if not (submission := announced.submission):
             raise DeclinedError("forbidden")
         await self._check_submission(hospital, submission)
         self._proposals.open(submission, granted_ahead_s)
+        granted.payloads.rank = granted.claim.rank
         return announced, submission
 
     def _while_open(self, step: StepId) -> contextlib.AbstractAsyncContextManager[None]:

@@ -1,0 +1,245 @@
+"""Payloads travel in pieces on a pool's lanes, and whatever goes wrong stays within that pool."""
+
+import asyncio
+import contextlib
+import random
+import threading
+import time
+from collections.abc import AsyncIterator
+from typing import NamedTuple
+
+import pytest
+
+from splitledger.concurrency import every, stop
+from splitledger.config.timing import timing
+from splitledger.protocol.messages import Done, Lane
+from splitledger.protocol.pieces import BLOCK_BYTES, Piece
+from splitledger.protocol.ports import Incoming, LinkError, Outgoing
+from splitledger.transport import channel as channels
+from splitledger.transport import session
+from tests.contracts.benches import SERVER, Bench, on_both, on_real
+
+DATA = random.Random(0).randbytes((3 << 20) + 5)
+
+
+class Pools(NamedTuple):
+    out: Outgoing
+    into: Incoming
+    expected: set[int]
+    lanes: list  # the sender's ends
+
+    async def received(self, ticket: int, size_bytes: int = len(DATA), arriving=None) -> bytes:
+        await self.into.receive(ticket, room := memoryview(bytearray(size_bytes)), arriving)
+        return bytes(room)
+
+    async def moved(self, ticket: int, data: bytes = DATA, **how) -> bytes:
+        self.expected.add(ticket)
+        return (
+            await every([self.out.send(ticket, data, **how), self.received(ticket, len(data))])
+        )[1]
+
+    def write(self, data: bytes) -> None:
+        """As a peer would that does not keep to the protocol."""
+        assert self.lanes[0]._socket.write_for(data, 1000) == len(data)
+
+
+@contextlib.asynccontextmanager
+async def pools(bench: Bench, count: int = 4) -> AsyncIterator[Pools]:
+    async def answer(channel, _) -> None:
+        channel.post(Done())
+        await into.carry(channel)
+        raise LinkError("the pool is closed")
+
+    async def carry() -> None:
+        with contextlib.suppress(LinkError):
+            async with network.dial(SERVER, "lane") as channel:
+                await channel.send(Lane(0, is_up=True))
+                await channel.receive(Done)
+                lanes.append(channel)
+                await out.carry(channel)
+                raise LinkError("the pool is closed")
+
+    expected, lanes = set[int](), []
+    async with bench.served_by(answer) as network:
+        out, into = network.outgoing(), bench.server.incoming(expected.__contains__)
+        carrying = [asyncio.create_task(carry()) for _ in range(count)]
+        while len(lanes) < count:
+            await asyncio.sleep(0.01)
+        try:
+            yield Pools(out, into, expected, lanes)
+        finally:
+            await stop(*carrying)
+
+
+@pytest.fixture(params=["near", "far", "far, by ssl"])
+def _path(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    if "far" in request.param:
+        monkeypatch.setattr("splitledger.transport.tuning.is_local", lambda _: False)
+    if "ssl" in request.param:
+        monkeypatch.setattr(session, "compiled", lambda: None)
+
+
+@pytest.mark.usefixtures("_path")
+@on_both
+async def test_payloads_that_share_the_lanes_each_arrive_whole(bench: Bench) -> None:
+    payloads = [DATA, DATA[1:], DATA[: 4 * BLOCK_BYTES], DATA[7:8], DATA[::-1]]
+    async with pools(bench) as both:
+        assert await every(both.moved(*each) for each in enumerate(payloads)) == payloads
+
+
+@pytest.mark.usefixtures("_path")
+@on_both
+async def test_nothing_leaves_before_it_is_made_and_cleared(bench: Bench) -> None:
+    data, cleared, told = memoryview(bytearray(len(DATA))), [0], [0]
+
+    def making():
+        for end in *range(300_001, len(DATA), 300_001), len(DATA):
+            data[:end] = DATA[:end]
+            yield end
+
+    async def clearing(size_bytes: int) -> None:
+        await asyncio.sleep(0.05)
+        assert not any(room[cleared[-1] :])
+        cleared.append(size_bytes)
+
+    def arriving(size_bytes: int) -> None:
+        assert told[-1] < size_bytes <= cleared[-1] and room[:size_bytes] == DATA[:size_bytes]
+        told.append(size_bytes)
+
+    async with pools(bench) as both:
+        both.expected.add(1)
+        room = memoryview(bytearray(len(DATA)))
+        sending = both.out.send(1, data, making(), clearing=clearing)
+        await every([sending, both.into.receive(1, room, arriving)])
+    assert told[-1] == cleared[-1] == len(DATA)
+
+
+@on_both
+async def test_early_pieces_wait_and_those_of_no_pass_are_dropped(bench: Bench) -> None:
+    early = DATA[: 2 * BLOCK_BYTES]
+    async with pools(bench, 1) as both:
+        both.expected.add(2)
+        await both.out.send(1, early[::-1])
+        await both.out.send(2, early)
+        behind = asyncio.create_task(both.moved(3))
+        await asyncio.sleep(0.2)
+        assert await both.received(2, len(early)) == early and await behind == DATA
+
+
+@pytest.mark.usefixtures("_path")
+@on_real
+async def test_memory_is_left_alone_once_its_pass_has_given_up(bench: Bench) -> None:
+    piece = Piece(1, 0, 2 * BLOCK_BYTES)
+    async with pools(bench, 1) as both, asyncio.timeout(30):
+        both.out._keep_alive = lambda: None  # which would land in the middle of the piece
+        reader = asyncio.create_task(both.received(2))  # so another thread fills this memory
+        await asyncio.sleep(0.1)
+        room = memoryview(bytearray(piece.end))
+        receiving = asyncio.create_task(both.into.receive(1, room))
+        both.expected.add(1)
+        both.write(piece.head + b"a" * BLOCK_BYTES)
+        while not room[BLOCK_BYTES - 1]:
+            await asyncio.sleep(0.01)
+        await stop(receiving)
+        both.write(b"b" * BLOCK_BYTES)
+        await both.out.send(2, DATA)
+        assert await reader == DATA and not any(room[BLOCK_BYTES:])
+
+
+LIES = {
+    "beyond its payload": Piece(1, 0, 3 * BLOCK_BYTES).head,
+    "twice": 2 * (Piece(1, 0, BLOCK_BYTES).head + bytes(BLOCK_BYTES)),
+    "less than a block": Piece(1, 0, 5).head,
+    "within a block": Piece(1, 5, BLOCK_BYTES).head,
+    "backwards": Piece(1, BLOCK_BYTES, 0).head,
+    "a frame": b"\1" * 20,
+    "only keepalives": bytes(1000),
+}
+
+
+@on_real
+async def test_a_peer_that_lies_loses_its_pool(bench: Bench) -> None:
+    for number, lie in enumerate(LIES.values()):
+        bench.folder /= str(number)
+        async with pools(bench, 1) as both, asyncio.timeout(30):
+            both.expected.add(1)
+            both.write(lie)
+            with pytest.raises(LinkError, match=r"piece|keepalives"):
+                await both.received(1, 2 * BLOCK_BYTES)
+            assert not both.into.is_open
+
+
+@on_real
+async def test_a_payload_that_is_slow_to_make_or_to_use_holds_up_no_other(bench: Bench) -> None:
+    goes_on = threading.Event()
+
+    def making():
+        yield 1 << 20
+        assert goes_on.wait(30)
+        yield len(DATA)
+
+    async with pools(bench, 1) as both:
+        both.expected.add(1)
+        arriving = both.received(1, arriving=lambda _: goes_on.wait(30))
+        slow = asyncio.create_task(every([both.out.send(1, DATA, making()), arriving]))
+        await asyncio.sleep(0.1)
+        assert await both.moved(2) == DATA and not slow.done()
+        goes_on.set()
+        assert (await slow)[1] == DATA
+
+
+@on_real
+async def test_a_lane_that_loses_its_pieces_without_a_word_costs_no_lease(bench: Bench) -> None:
+    async with pools(bench) as both:
+        cut, write = both.lanes[0]._socket, both.out._write
+        cut.write_for = lambda data, _: len(data)
+        both.out._write = lambda payload, volley: write(
+            payload, [e for e in volley if e[0] is not cut] or volley
+        )
+        with pytest.raises(LinkError, match="one of them has been silent"):
+            await asyncio.wait_for(both.moved(1), 3 * timing().silence_s)
+
+
+@on_real
+async def test_a_payload_may_be_waited_for_while_the_keepalives_come(bench: Bench) -> None:
+    def making():
+        time.sleep(2.5 * timing().silence_s)
+        yield len(DATA)
+
+    async with pools(bench) as both:
+        assert await both.moved(1, making=making()) == DATA
+
+
+@on_real
+async def test_a_sender_whose_peer_has_stalled_can_give_up(bench: Bench) -> None:
+    async with pools(bench, 1) as both:
+        sending = asyncio.create_task(both.out.send(1, DATA * 20))
+        await asyncio.sleep(0.5)
+        assert not sending.done()
+        await asyncio.wait_for(stop(sending), 10)
+
+
+@on_real
+async def test_lanes_end_with_their_certificate(bench: Bench) -> None:
+    async with pools(bench) as both:
+        receiving = asyncio.create_task(both.received(1))
+        bench.server.trust.revocations.include = lambda _: True
+        bench.server.trust._sever_the_revoked()
+        with pytest.raises(LinkError):
+            await asyncio.wait_for(receiving, 10)
+        assert not both.into.is_open
+
+
+@pytest.fixture
+def _soon_worn(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(channels, "WORN_BYTES", len(DATA))
+
+
+@pytest.mark.usefixtures("_soon_worn")
+@on_real
+async def test_lanes_end_with_their_keys(bench: Bench) -> None:
+    async with pools(bench, 1) as both:
+        assert not both.out.is_worn and await both.moved(1) == DATA
+        assert both.out.is_worn and both.into.is_worn
+        with pytest.raises(LinkError):
+            await both.moved(2, 3 * DATA)

@@ -1,0 +1,81 @@
+"""A sender finds its path's speed, and keeps it whatever else its acknowledgements show."""
+
+import random
+
+import pytest
+
+from splitledger.protocol.speeds import LEAD_S, Look, Speed, Timetable
+
+LINK_BYTES_S = 125e6
+
+
+class Path:
+    """A link with a queue, to which the sender offers what its pace and `most_bytes_s` allow."""
+
+    def __init__(self, queue_s: float = 0.02, lost_share: float = 0.0, noise: float = 0.0) -> None:
+        self.bytes_s, self.most_bytes_s = LINK_BYTES_S, 2 * LINK_BYTES_S
+        self._most_s, self._lost_share, self._noise = queue_s, lost_share, noise
+        self.speed, self._chance = Speed(), random.Random(0)
+        self._at_s = self._queued = self._late = 0.0
+
+    def run(self, for_s: float) -> tuple[float, float]:
+        """Returns the shares of the link that were used and dropped."""
+        until_s, carried, dropped = self._at_s + for_s, 0.0, 0.0
+        while self._at_s < until_s:
+            self._at_s += (span_s := self.speed.look_s)
+            self._queued += min(self.speed.pace_bytes_s, self.most_bytes_s) * span_s
+            self._queued -= (sent := min(self._queued, self.bytes_s * span_s))
+            self._queued -= (over := max(0.0, self._queued - self._most_s * self.bytes_s))
+            carried, dropped, late = carried + sent, dropped + over, self._late
+            self._late = sent * self._noise * self._chance.random()  # acknowledged at the next look
+            queue_s = self._queued / self.bytes_s + 0.02 * self._noise * self._chance.random()
+            lost = over + sent * self._lost_share
+            self.speed.note(
+                self._at_s, Look(int(sent + late - self._late), int(lost), queue_s, 0.02)
+            )
+        return carried / (self.bytes_s * for_s), dropped / carried
+
+
+@pytest.mark.parametrize(
+    "how", [{}, {"queue_s": 0.002}, {"lost_share": 0.001}, {"lost_share": 0.02}, {"noise": 0.7}]
+)
+def test_a_path_is_kept_full_and_seldom_overrun(how: dict) -> None:
+    path = Path(**how)
+    path.run(5)
+    used, dropped = path.run(120)
+    assert used > 0.93 and dropped < 0.02
+
+
+@pytest.mark.parametrize("times", [0.1, 10])
+def test_a_path_whose_speed_changes_is_followed(times: float) -> None:
+    path = Path()
+    path.most_bytes_s = 20 * LINK_BYTES_S
+    path.run(5)
+    path.bytes_s *= times
+    path.run(5)
+    used, dropped = path.run(10)
+    assert used > 0.93 and dropped < 0.02
+
+
+def test_a_busy_processor_or_small_windows_do_not_lower_the_pace() -> None:
+    path = Path(noise=0.7)
+    path.run(5)
+    path.most_bytes_s = LINK_BYTES_S / 10
+    path.run(60)
+    path.most_bytes_s = 2 * LINK_BYTES_S
+    assert path.run(0.2)[0] > 0.9
+
+
+@pytest.mark.parametrize(("first_share", "rest"), [(1.0, 0.0), (0.3, 0.7), (0.0, 1.0)])
+def test_the_second_sender_gets_just_what_the_first_leaves(first_share, rest) -> None:
+    link, own, booked_s, piece_s = Timetable(), Timetable(), [0.0, 0.0], LEAD_S / 10
+    for tick in range(100_000):
+        at_s = tick / 100_000
+        if first_share and max(link.wait_s(at_s, 0), own.wait_s(at_s, 0)) <= 0:
+            link.book(at_s, piece_s)
+            own.book(at_s, piece_s / first_share)
+            booked_s[0] += piece_s
+        elif link.wait_s(at_s, 1) <= 0:
+            link.book(at_s, piece_s)
+            booked_s[1] += piece_s
+    assert booked_s == pytest.approx([first_share, rest], abs=0.02)
