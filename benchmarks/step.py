@@ -85,12 +85,14 @@ class Stepper:
         timed, trunk = self.timed, self.trunk
         if not self.is_streamed:
             timed("begin", lambda: outer.activations)
-        sent, making = outer.leaving()
-        room, told, later = next(self.ring)[: len(sent)], 0, itertools.count()
+        sent, make = outer.leaving()
+        room, told = next(self.ring)[: len(sent)], 0
         is_early = self.is_streamed and trunk.can_start_early
         given = self.served, room, True
         early = timed("forward", trunk.prepare, *given, hides=True) if is_early else None
-        ends = iter(lambda: timed("begin", next, making, 0, hides=next(later) > 0), 0)
+        shares = 1 / PARTS, 1 / 2, 1
+        parts = [int(share * len(sent)) for share in shares]
+        ends = (timed("begin", make, end, hides=end > parts[0]) or end for end in parts)
         for end in self.pieces(sent, room, ends):
             if early and told + len(room) / PARTS <= end < len(room):
                 timed("forward", early.arrived, told := end, hides=True)

@@ -34,17 +34,18 @@ def tap(folder: Path, node: str) -> None:
     numbers, names = itertools.count(), weakref.WeakKeyDictionary()
 
     def tapped(write):
-        def kept(self, data, *more):
-            count = write(self, data, *more)
-            name = names.setdefault(self, f"{node}.{os.getpid()}.{next(numbers)}")
-            append(folder / "wire" / name, memoryview(data)[:count])
+        def kept(self, *arguments):
+            count, (*direction, data) = write(self, *arguments), arguments
+            if direction != ["pump_in"]:
+                name = names.setdefault(self, f"{node}.{os.getpid()}.{next(numbers)}")
+                append(folder / "wire" / name, memoryview(data)[:count])
             return count
 
         return kept
 
     for kind in (TlsSocket, ssl.SSLObject):  # the second is the way to the ledger
         kind.write = tapped(kind.write)
-    TlsSocket.write_for = tapped(TlsSocket.write_for)
+    TlsSocket._pump = tapped(TlsSocket._pump)
 
 
 def mark(folder: Path, node: str, is_leaky: bool) -> None:

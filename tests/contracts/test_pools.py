@@ -2,8 +2,8 @@
 
 import asyncio
 import contextlib
+import math
 import random
-import threading
 import time
 from collections.abc import AsyncIterator
 from typing import NamedTuple
@@ -13,11 +13,12 @@ import pytest
 from splitledger.concurrency import every, stop
 from splitledger.config.timing import timing
 from splitledger.protocol.messages import Done, Lane
-from splitledger.protocol.pieces import BLOCK_BYTES, Piece
+from splitledger.protocol.pieces import BLOCK_BYTES
 from splitledger.protocol.ports import Incoming, LinkError, Outgoing
 from splitledger.transport import channel as channels
-from splitledger.transport import session
+from splitledger.transport.link import BYTES_S
 from tests.contracts.benches import SERVER, Bench, on_both, on_real
+from tests.simulation.pieces import Piece
 
 DATA = random.Random(0).randbytes((3 << 20) + 5)
 
@@ -40,7 +41,8 @@ class Pools(NamedTuple):
 
     def write(self, data: bytes) -> None:
         """As a peer would that does not keep to the protocol."""
-        assert self.lanes[0]._socket.write_for(data, 1000) == len(data)
+        with self.out._lanes_lock:
+            assert self.out._sessions[0].write(data, 1000) == len(data)
 
 
 @contextlib.asynccontextmanager
@@ -71,15 +73,6 @@ async def pools(bench: Bench, count: int = 4) -> AsyncIterator[Pools]:
             await stop(*carrying)
 
 
-@pytest.fixture(params=["near", "far", "far, by ssl"])
-def _path(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
-    if "far" in request.param:
-        monkeypatch.setattr("splitledger.transport.tuning.is_local", lambda _: False)
-    if "ssl" in request.param:
-        monkeypatch.setattr(session, "compiled", lambda: None)
-
-
-@pytest.mark.usefixtures("_path")
 @on_both
 async def test_payloads_that_share_the_lanes_each_arrive_whole(bench: Bench) -> None:
     payloads = [DATA, DATA[1:], DATA[: 4 * BLOCK_BYTES], DATA[7:8], DATA[::-1]]
@@ -87,20 +80,17 @@ async def test_payloads_that_share_the_lanes_each_arrive_whole(bench: Bench) -> 
         assert await every(both.moved(*each) for each in enumerate(payloads)) == payloads
 
 
-@pytest.mark.usefixtures("_path")
 @on_both
 async def test_nothing_leaves_before_it_is_made_and_cleared(bench: Bench) -> None:
     data, cleared, told = memoryview(bytearray(len(DATA))), [0], [0]
 
-    def making():
+    async def clearing():
         for end in *range(300_001, len(DATA), 300_001), len(DATA):
             data[:end] = DATA[:end]
+            await asyncio.sleep(0.05)
+            assert not any(room[cleared[-1] :])
+            cleared.append(end)
             yield end
-
-    async def clearing(size_bytes: int) -> None:
-        await asyncio.sleep(0.05)
-        assert not any(room[cleared[-1] :])
-        cleared.append(size_bytes)
 
     def arriving(size_bytes: int) -> None:
         assert told[-1] < size_bytes <= cleared[-1] and room[:size_bytes] == DATA[:size_bytes]
@@ -109,9 +99,9 @@ async def test_nothing_leaves_before_it_is_made_and_cleared(bench: Bench) -> Non
     async with pools(bench) as both:
         both.expected.add(1)
         room = memoryview(bytearray(len(DATA)))
-        sending = both.out.send(1, data, making(), clearing=clearing)
+        sending = both.out.send(1, data, cleared=clearing())
         await every([sending, both.into.receive(1, room, arriving)])
-    assert told[-1] == cleared[-1] == len(DATA)
+    assert len(told) > 1 and room == DATA
 
 
 @on_both
@@ -126,13 +116,12 @@ async def test_early_pieces_wait_and_those_of_no_pass_are_dropped(bench: Bench) 
         assert await both.received(2, len(early)) == early and await behind == DATA
 
 
-@pytest.mark.usefixtures("_path")
 @on_real
 async def test_memory_is_left_alone_once_its_pass_has_given_up(bench: Bench) -> None:
     piece = Piece(1, 0, 2 * BLOCK_BYTES)
     async with pools(bench, 1) as both, asyncio.timeout(30):
         both.out._keep_alive = lambda: None  # which would land in the middle of the piece
-        reader = asyncio.create_task(both.received(2))  # so another thread fills this memory
+        reader = asyncio.create_task(both.received(2))  # so the thread goes on reading
         await asyncio.sleep(0.1)
         room = memoryview(bytearray(piece.end))
         receiving = asyncio.create_task(both.into.receive(1, room))
@@ -152,6 +141,7 @@ LIES = {
     "less than a block": Piece(1, 0, 5).head,
     "within a block": Piece(1, 5, BLOCK_BYTES).head,
     "backwards": Piece(1, BLOCK_BYTES, 0).head,
+    "endless": Piece(7, 0, 1 << 31).head,
     "a frame": b"\1" * 20,
     "only keepalives": bytes(1000),
 }
@@ -170,44 +160,71 @@ async def test_a_peer_that_lies_loses_its_pool(bench: Bench) -> None:
 
 
 @on_real
-async def test_a_payload_that_is_slow_to_make_or_to_use_holds_up_no_other(bench: Bench) -> None:
-    goes_on = threading.Event()
+async def test_a_payload_that_is_slow_to_make_holds_up_no_other(bench: Bench) -> None:
+    goes_on = asyncio.Event()
 
-    def making():
+    async def cleared():
         yield 1 << 20
-        assert goes_on.wait(30)
+        await goes_on.wait()
         yield len(DATA)
 
-    async with pools(bench, 1) as both:
-        both.expected.add(1)
-        arriving = both.received(1, arriving=lambda _: goes_on.wait(30))
-        slow = asyncio.create_task(every([both.out.send(1, DATA, making()), arriving]))
+    async with pools(bench, 1) as both, asyncio.timeout(30):
+        slow = asyncio.create_task(both.moved(1, cleared=cleared()))
         await asyncio.sleep(0.1)
         assert await both.moved(2) == DATA and not slow.done()
         goes_on.set()
-        assert (await slow)[1] == DATA
+        assert await slow == DATA
+
+
+@on_real
+async def test_an_error_in_using_a_payload_is_that_payloads_alone(bench: Bench) -> None:
+    async with pools(bench) as both, asyncio.timeout(30):
+        both.expected.add(1)
+        sending = asyncio.create_task(both.out.send(1, 3 * DATA))
+        with pytest.raises(ZeroDivisionError):
+            await both.received(1, 3 * len(DATA), lambda _: 1 / 0)
+        both.expected.clear()
+        assert await both.moved(2) == DATA
+        await sending
+
+
+@on_real
+async def test_a_payload_that_is_given_up_half_way_costs_no_other(bench: Bench) -> None:
+    async with pools(bench) as both, asyncio.timeout(30):
+        both.out._link._look = lambda: None
+        both.out._path.cells[BYTES_S] = 1e6
+        halved = asyncio.create_task(both.moved(1))
+        await asyncio.sleep(0.2)
+        await stop(halved)
+        both.expected.clear()
+        both.out._path.cells[BYTES_S] = math.inf
+        assert halved.cancelled() and await both.moved(2) == DATA
+
+
+@on_real
+async def test_a_sender_never_outruns_its_pace(bench: Bench) -> None:
+    async with pools(bench) as both:
+        both.out._link._look = lambda: None
+        both.out._path.cells[BYTES_S], began_s = len(DATA) / 0.5, time.monotonic()
+        assert await both.moved(1) == DATA and time.monotonic() - began_s > 0.49
 
 
 @on_real
 async def test_a_lane_that_loses_its_pieces_without_a_word_costs_no_lease(bench: Bench) -> None:
     async with pools(bench) as both:
-        cut, write = both.lanes[0]._socket, both.out._write
-        cut.write_for = lambda data, _: len(data)
-        both.out._write = lambda payload, volley: write(
-            payload, [e for e in volley if e[0] is not cut] or volley
-        )
+        both.out._sessions = both.out._sessions[1:]
         with pytest.raises(LinkError, match="one of them has been silent"):
-            await asyncio.wait_for(both.moved(1), 3 * timing().silence_s)
+            await asyncio.wait_for(both.received(1), 3 * timing().silence_s)
 
 
 @on_real
 async def test_a_payload_may_be_waited_for_while_the_keepalives_come(bench: Bench) -> None:
-    def making():
-        time.sleep(2.5 * timing().silence_s)
+    async def cleared():
+        await asyncio.sleep(2.5 * timing().silence_s)
         yield len(DATA)
 
     async with pools(bench) as both:
-        assert await both.moved(1, making=making()) == DATA
+        assert await both.moved(1, cleared=cleared()) == DATA
 
 
 @on_real

@@ -19,24 +19,22 @@ class Watched(socket.socket):
 
 
 @pytest.mark.parametrize(
-    ("algorithm", "bytes_s", "share", "is_renewed"),
+    ("algorithm", "bytes_s", "is_renewed"),
     [
-        (b"bbr", 10**6, 0.7, True),
-        (b"bbr", 10**6, 2.0, False),  # as if the kernel went at a third of our pace
-        (b"bbr", math.inf, 0.7, False),
-        (b"reno", 10**6, 0.7, False),
+        (b"bbr", 10**6, True),
+        (b"bbr", 10**15, False),  # the kernel goes far below our pace
+        (b"bbr", math.inf, False),
+        (b"reno", 10**6, False),
     ],
 )
-def test_bbr_starts_afresh_only_at_our_pace(monkeypatch, algorithm, bytes_s, share, is_renewed):
-    monkeypatch.setattr(tuning, "is_local", lambda _: False)
+def test_bbr_starts_afresh_only_at_our_pace(monkeypatch, algorithm, bytes_s, is_renewed):
     monkeypatch.setattr(tuning, "RENEW_BBR_S", -1)
-    monkeypatch.setattr(tuning, "_NEAR_THE_PACE", share)
     with socket.create_server(("127.0.0.1", 0)) as listener, Watched() as plain:
         try:
             plain.setsockopt(*CONGESTION, algorithm)
         except OSError:
             pytest.skip("this kernel does not offer that algorithm")
         plain.connect(listener.getsockname())
-        tuning.Tuning(plain).limit_rate(bytes_s, bytes_s)
+        tuning.Tuning(plain).spare_it_the_pause(bytes_s)
         assert plain.chosen[1:] == ((b"reno", b"bbr") if is_renewed else ())
         assert plain.getsockopt(*CONGESTION, 16).rstrip(b"\0") == algorithm

@@ -5,7 +5,6 @@ Run as a program, this file is a node that takes its own machine for the end of 
 
 import asyncio
 import itertools
-import re
 import signal
 import sys
 import threading
@@ -16,13 +15,11 @@ from splitledger.config.node import load_node, role_of
 from splitledger.hospital.egress import anchor_path
 from splitledger.protocol.messages import Activations, Grant
 from splitledger.protocol.steps import digest
-from splitledger.transport import tuning
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.outgoing import Outgoing
 from splitledger.transport.routes import Routes
 
-BREAK_EVERY = 101  # eighths of a payload that a node sends
-EIGHTH_BYTES = 2 << 20
+BREAK_EVERY = 13  # payloads that a node sends
 
 
 def test_pieces_carry_the_same_bits_whatever_fails(tmp_path: Path) -> None:
@@ -59,9 +56,9 @@ def test_pieces_carry_the_same_bits_whatever_fails(tmp_path: Path) -> None:
 
 
 def hold_pieces_to_the_egress_record(record: Path) -> None:
-    """Fails a hospital if a piece leaves before a line covers it, or is no part of that line."""
-    receive, send, write = TlsChannel.receive_any, TlsChannel.send, Outgoing._write
-    tickets, steps, left = {}, {}, {}
+    """Fails a hospital if a byte may leave before a line covers it, or changes afterwards."""
+    receive, send, send_pieces = TlsChannel.receive_any, TlsChannel.send, Outgoing.send
+    tickets, steps = {}, {}
 
     async def note_the_ticket(channel: TlsChannel):
         if isinstance(message := await receive(channel), Grant):
@@ -71,44 +68,43 @@ def hold_pieces_to_the_egress_record(record: Path) -> None:
     async def note_the_step(channel: TlsChannel, message, payload=b"") -> None:
         if isinstance(message, Activations) and not payload:
             step = message.submission.step.id.local_text if message.submission else "-"
-            steps[key := (channel.peer, tickets.pop(channel))], left[key] = step, bytearray()
+            steps[channel.peer, tickets.pop(channel)] = step
         await send(channel, message, payload)
 
-    def check(pool: Outgoing, payload, piece) -> None:
-        peer, _ = key = pool._channels[0].peer, piece.ticket
-        synced = record.read_text()[: int(anchor_path(record).read_text().split()[0])]
-        lines = re.findall(rf" {peer} Activations(Part)? {steps[key]} (\d+) (\w+) ", synced)
-        assert piece.start == len(left[key]) and any(int(size) >= piece.end for _, size, _ in lines)
-        left[key] += payload.data[piece.start : piece.end]
-        if piece.end == len(payload.data):
-            whole = left.pop(key)
-            fits = [digest(whole[: int(size)]).hex() == due for _, size, due in lines]
-            assert any(fits) if steps[key] == "-" else all(fits) and not lines[-1][0]
-            print("its pieces match their line", file=sys.stderr, flush=True)
+    async def check_and_send(pool: Outgoing, ticket, data, rank=0.0, cleared=None) -> None:
+        peer, _ = key = pool._channels[0].peer, ticket
 
-    def check_and_write(pool: Outgoing, payload, volley) -> None:
-        for _, piece in volley:
-            check(pool, payload, piece)
-        write(pool, payload, volley)
+        def require_a_line_for(size_bytes: int) -> None:
+            synced = record.read_text()[: int(anchor_path(record).read_text().split()[0])]
+            kind = "Activations" if size_bytes == len(data) else "ActivationsPart"
+            content = digest(data[:size_bytes]).hex()
+            assert f" {peer} {kind} {steps[key]} {size_bytes} {content} " in synced
+
+        async def checked():
+            async for size_bytes in cleared:
+                require_a_line_for(size_bytes)
+                yield size_bytes
+
+        await send_pieces(pool, ticket, data, rank, checked())
+        require_a_line_for(len(data))
+        print("its pieces match their line", file=sys.stderr, flush=True)
 
     TlsChannel.receive_any, TlsChannel.send = note_the_ticket, note_the_step
-    Outgoing._write = check_and_write
+    Outgoing.send = check_and_send
 
 
 def take_the_path_for_long_and_faulty() -> None:
-    write, counter = Outgoing._write, itertools.count(1)
+    send, counter = Outgoing.send, itertools.count(1)
 
-    def write_or_break(pool: Outgoing, payload, volley) -> None:
-        for connection, (_, start, end) in volley:
-            begins_an_eighth = (start - 1) // EIGHTH_BYTES < (end - 1) // EIGHTH_BYTES
-            if begins_an_eighth and not next(counter) % BREAK_EVERY:
-                print("breaks a lane", file=sys.stderr, flush=True)
-                threading.Timer(0.001, connection.hang_up).start()
-        write(pool, payload, volley)
+    async def send_or_break(pool: Outgoing, *given, **more) -> None:
+        if not (number := next(counter)) % BREAK_EVERY:
+            print("breaks a lane", file=sys.stderr, flush=True)
+            lane = pool._channels[number % len(pool._channels)]
+            threading.Timer(0.001 * (number % 8), lane.hang_up).start()
+        await send(pool, *given, **more)
 
-    Outgoing._write = write_or_break
+    Outgoing.send = send_or_break
     Routes.ends_here = lambda *_: False
-    tuning.is_local = lambda _: False
 
 
 if __name__ == "__main__":

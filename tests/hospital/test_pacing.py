@@ -49,7 +49,7 @@ def test_a_link_that_is_slow_to_every_server_tries_each_only_once_a_minute(monke
     assert sorted(server for server, _ in itertools.groupby(used)) == names
 
 
-def test_steps_in_stripes_leave_a_failed_server_together() -> None:
+def test_steps_in_pieces_leave_a_failed_server_together() -> None:
     async def chosen() -> set[str]:
         names = [f"trunk-{number}" for number in range(16)]
         servers = Servers(SimpleNamespace(servers=names), random.Random(0))

@@ -113,39 +113,32 @@ def test_it_begins_only_when_the_rest_is_about_to_arrive(upload_s: float) -> Non
 
 
 def download(trunk, served, pulled, meanwhile=lambda: None):
-    """Returns how `finish` and the download have ended, and each piece as it was when it left."""
+    """Returns how `finish` has ended, and each early piece as it was when it left."""
     inner, pieces = trunk.forward(served, floats(SIZE_BYTES, 0)), []
 
-    def send(data: memoryview, making) -> None:
-        for start, end in itertools.pairwise(itertools.chain([0], making)):
-            pieces.append(bytes(data[start:end]))
+    def leaving(data: memoryview, final_bytes: int) -> None:
+        pieces.append(bytes(data[sum(map(len, pieces)) : final_bytes]))
+        meanwhile()
 
-    async def both() -> list:
-        sending = []
-
-        def leaving(data: memoryview, making) -> None:
-            sending.append(asyncio.get_running_loop().run_in_executor(None, send, data, making))
-            meanwhile()
-
-        finishing = AwaitedWorkers(1).run(inner.finish, pulled, None, leaving)
-        ends = await asyncio.gather(finishing, return_exceptions=True)
-        return ends + await asyncio.gather(*sending, return_exceptions=True)
-
-    return *asyncio.run(both()), pieces
+    try:
+        return asyncio.run(AwaitedWorkers(1).run(inner.finish, pulled, None, leaving)), pieces
+    except (ModelError, NonFiniteError) as error:
+        return error, pieces
 
 
 def test_the_gradient_leaves_in_pieces_that_are_final(server) -> None:
     trunk, served, _ = server
     pulled = floats(32 * trunk.cut.feature_bytes, 1)
-    found, error, pieces = download(trunk, served, pulled)
+    found, pieces = download(trunk, served, pulled)
     expected = Trunk(JOB).forward(bytes(served), floats(SIZE_BYTES, 0)).finish(pulled)
-    assert error is None and len(pieces) > 2 and b"".join(pieces) == bytes(expected.of_activations)
+    assert len(pieces) > 1 and bytes(expected.of_activations).startswith(b"".join(pieces))
+    assert found.of_activations == expected.of_activations
     assert found.trunk_digest == expected.trunk_digest
 
 
 def test_a_gradient_that_is_not_finite_never_leaves_whole(server) -> None:
     trunk, served, _ = server
     pulled = np.full(32 * trunk.cut.feature_bytes // 4, np.inf, np.float32).tobytes()
-    found, error, pieces = download(trunk, served, pulled)
-    assert isinstance(found, NonFiniteError) and isinstance(error, ModelError)
+    found, pieces = download(trunk, served, pulled)
+    assert isinstance(found, NonFiniteError)
     assert 0 < sum(map(len, pieces)) < SIZE_BYTES

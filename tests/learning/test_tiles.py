@@ -70,10 +70,13 @@ def streamed(job: Job, batch: int, chance: random.Random) -> Streamed:
     hospital, trunk = open_hospital(job, job.hospitals[0], bytes(32)), Trunk(job)
     served = trunk.served(trunk.initial_state())
     outer = hospital.begin(hospital.initial_state(), batch)
-    sent, making = outer.leaving()
+    sent, make = outer.leaving()
     room, ends = poisoned(len(sent)), [0]
     prepared = trunk.prepare(served, room, is_early=True) if trunk.can_start_early else None
-    for end in making:
+    tiles = {0}
+    while ends[-1] < len(sent):
+        make(end := min(len(sent), ends[-1] + chance.randint(1, hospital.cut.activation_bytes)))
+        tiles.add(outer._last.made_studies if outer._last else job.batch_size)
         for arrived in sorted([chance.randint(ends[-1], end), end]):
             room[ends[-1] : arrived] = sent[ends[-1] : arrived]
             if prepared:
@@ -96,7 +99,7 @@ def streamed(job: Job, batch: int, chance: random.Random) -> Streamed:
     found = inner.finish(pulled, tell=lambda end, _: cross(room, end))
     cross(found.of_activations, len(into))
     bits = [activations, inner.features, bytes(into), bytes(found.of_trunk), outer.finish(into)]
-    return Streamed(bits, len(ends) - 1, len(told) - 2)
+    return Streamed(bits, len(tiles) - 1, len(told) - 2)
 
 
 def assert_same_bits(job: Job) -> Streamed:
@@ -110,7 +113,8 @@ def assert_same_bits(job: Job) -> Streamed:
 
 @pytest.mark.parametrize("name", [f"{kind}/{name}" for kind in BOTTOMS for name in BOTTOMS[kind]])
 def test_a_bottom_is_tiled_only_if_no_code_could_tell(name: str) -> None:
-    assert assert_same_bits(job_of(bottom=name)).tiles_up == (7 if "tiled/" in name else 1)
+    waits = "tiled/" in name and "buffer" not in name  # which the next pass could write to
+    assert assert_same_bits(job_of(bottom=name)).tiles_up == (7 if waits else 1)
 
 
 @pytest.mark.parametrize("name", [f"{kind}/{name}" for kind in TRUNKS for name in TRUNKS[kind]])

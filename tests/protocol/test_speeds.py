@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from splitledger.protocol.speeds import LEAD_S, Look, Speed, Timetable
+from splitledger.protocol.speeds import Look, Speed
 
 LINK_BYTES_S = 125e6
 
@@ -64,18 +64,3 @@ def test_a_busy_processor_or_small_windows_do_not_lower_the_pace() -> None:
     path.run(60)
     path.most_bytes_s = 2 * LINK_BYTES_S
     assert path.run(0.2)[0] > 0.9
-
-
-@pytest.mark.parametrize(("first_share", "rest"), [(1.0, 0.0), (0.3, 0.7), (0.0, 1.0)])
-def test_the_second_sender_gets_just_what_the_first_leaves(first_share, rest) -> None:
-    link, own, booked_s, piece_s = Timetable(), Timetable(), [0.0, 0.0], LEAD_S / 10
-    for tick in range(100_000):
-        at_s = tick / 100_000
-        if first_share and max(link.wait_s(at_s, 0), own.wait_s(at_s, 0)) <= 0:
-            link.book(at_s, piece_s)
-            own.book(at_s, piece_s / first_share)
-            booked_s[0] += piece_s
-        elif link.wait_s(at_s, 1) <= 0:
-            link.book(at_s, piece_s)
-            booked_s[1] += piece_s
-    assert booked_s == pytest.approx([first_share, rest], abs=0.02)

@@ -39,7 +39,7 @@ def _tensor(tag: bytes, study_bytes: int, studies: int, *parts: object) -> bytes
 
 
 def _value(tensor: Buffer) -> bytes:
-    """A tensor repeats one value, so one with a stripe of another's has a value of its own."""
+    """A tensor repeats one value, so one with a piece of another's has a value of its own."""
     first = bytes(tensor[:16])
     return first if tensor == first * (len(tensor) // 16) else mix(bytes(tensor))
 
@@ -74,15 +74,13 @@ class HospitalHashPass:
 
     def leaving(self) -> tuple[memoryview, Making]:
         """What has not been made yet is private, so that it would be noticed on a wire."""
-        whole, study_bytes = self.activations, CUT.activation_bytes
+        whole = self.activations
         unmade = memoryview(bytearray(PRIVATE.ljust(16) * (len(whole) // 16)))
 
-        def making() -> Making:
-            for end in (*range(8 * study_bytes, len(whole), 8 * study_bytes), len(whole)):
-                unmade[:end] = whole[:end]
-                yield end
+        def make(size_bytes: int) -> None:
+            unmade[:size_bytes] = whole[:size_bytes]
 
-        return unmade, making()
+        return unmade, make
 
     def arriving(self, into: memoryview) -> Arriving:
         return lambda _: None

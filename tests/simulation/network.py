@@ -19,8 +19,8 @@ from splitledger.config.timing import SERVER_SILENCE_S, timing
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import Done, Failure, Message
 from splitledger.protocol.models import Buffer
-from splitledger.protocol.pieces import Piece
 from splitledger.protocol.ports import DeclinedError, Handler, LinkError, M
+from tests.simulation.pieces import Piece
 from tests.simulation.pools import FakeIncoming, FakeOutgoing
 from tests.simulation.world import Process, World, wake
 
@@ -254,6 +254,7 @@ class End:
 
 
 class FakeNetwork:
+    has_pools = True
     link_bytes_s = math.inf  # as payloads have no weight on these wires
 
     def __init__(self, wires: Wires, process: Process, servers: Iterable[str]) -> None:

@@ -35,7 +35,6 @@ from splitledger.protocol.entries import (
 )
 from splitledger.protocol.messages import Ask, Message, News, Recompute, Status
 from splitledger.protocol.models import Scores
-from splitledger.protocol.pieces import Piece
 from splitledger.protocol.ports import Row
 from splitledger.protocol.steps import Blob, Step, StepId, first_chain_hash, next_chain_hash
 from splitledger.trunk.log.archive import Logged
@@ -43,6 +42,7 @@ from tests.simulation.disk import Contents, Disk
 from tests.simulation.exposure import Exposure
 from tests.simulation.model import ACTIVATIONS, FEATURE_GRADIENT, HELD_OUT, PRIVATE
 from tests.simulation.network import End
+from tests.simulation.pieces import Piece
 from tests.simulation.replay import Replay
 from tests.simulation.world import Process, World
 

@@ -1,17 +1,17 @@
 """Pools of lanes as `transport/` has them, without the threads.
 
 A piece is a frame on one of the lanes, which are conversations, so pieces overtake each other and
-meet every fault that a conversation meets. The real `Assembly` puts them together.
+meet every fault that a conversation meets.
 """
 
 import asyncio
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
-from splitledger.concurrency import Signal, race
+from splitledger.concurrency import Signal, both, race
 from splitledger.protocol import pieces
-from splitledger.protocol.pieces import HEAD_BYTES, Assembly, Piece, PieceError, end_of_piece
 from splitledger.protocol.ports import LinkError
+from tests.simulation.pieces import HEAD_BYTES, Piece
 from tests.simulation.world import World
 
 if TYPE_CHECKING:
@@ -27,7 +27,7 @@ class FakePool:
         self._lanes.append(channel)
         try:
             await race(self._changed.until(lambda: not self.is_open), self._listen(channel))
-        except (LinkError, PieceError):
+        except LinkError:
             pass
         finally:
             self.close()
@@ -50,16 +50,18 @@ class FakeOutgoing(FakePool):
         super().__init__(world)
         self._torn_share = torn_share
 
-    async def send(self, ticket, data, making=None, rank=0.0, clearing=None) -> None:
-        chance, start = self._world.chance, 0
-        for ready_bytes in making or [len(data)]:
-            if clearing:
-                await clearing(ready_bytes)
-            while start < (
-                end := end_of_piece(
-                    start, chance.choice([4, 16, 64]) * pieces.BLOCK_BYTES, ready_bytes, len(data)
-                )
-            ):
+    async def send(self, ticket, data, rank=0.0, cleared=None) -> None:
+        chance, ready = self._world.chance, asyncio.Queue[int]()
+
+        async def clear() -> None:
+            async for size_bytes in cleared or _only(len(data)):
+                ready.put_nowait(size_bytes)
+
+        async def write() -> None:
+            start = ready_bytes = 0
+            while start < len(data):
+                ready_bytes = ready_bytes if start < ready_bytes else await ready.get()
+                end = min(ready_bytes, start + chance.choice([4, 16, 64]) * pieces.BLOCK_BYTES)
                 await asyncio.sleep(self._world.about(0.0005))
                 if chance.random() < self._torn_share:
                     self._world.seen["lane torn"] += 1
@@ -67,27 +69,31 @@ class FakeOutgoing(FakePool):
                 self._require_open()
                 chance.choice(self._lanes).post_piece(Piece(ticket, start, end), data[start:end])
                 start = end
+
+        await both(clear(), write())
         self.is_worn |= chance.random() < 10 * self._torn_share
+
+
+async def _only(size_bytes: int):
+    yield size_bytes
 
 
 class FakeIncoming(FakePool):
     def __init__(self, world: World, is_expected: Callable[[int], bool]) -> None:
         super().__init__(world)
         self._is_expected = is_expected
-        self._payloads: dict[int, tuple[memoryview, Assembly]] = {}
+        self._payloads: dict[int, tuple[memoryview, dict[int, int]]] = {}  # ends by their starts
 
     async def receive(self, ticket, into, arriving=None) -> None:
-        assembly, whole_bytes = Assembly(len(into)), 0
-        self._payloads[ticket] = into, assembly
+        ends, whole_bytes = {}, 0
+        self._payloads[ticket] = into, ends
         self._changed.notify()
         try:
             while whole_bytes < len(into):
-                await self._changed.until(
-                    lambda had=whole_bytes: assembly.whole_bytes > had or not self.is_open
-                )
+                await self._changed.until(lambda at=whole_bytes: at in ends or not self.is_open)
                 self._require_open()
-                whole_bytes = assembly.whole_bytes
-                if arriving:
+                whole_bytes = ends[whole_bytes]
+                if arriving and whole_bytes < len(into):
                     arriving(whole_bytes)
         finally:
             del self._payloads[ticket]
@@ -103,8 +109,8 @@ class FakeIncoming(FakePool):
 
     def _put(self, piece: Piece, content: bytes) -> None:
         if piece.ticket in self._payloads:
-            into, assembly = self._payloads[piece.ticket]
-            assembly.begin(piece)
-            into[piece.start : piece.end] = content
-            assembly.end(piece)
+            into, ends = self._payloads[piece.ticket]
+            if piece.end > len(into) or piece.start in ends:
+                raise LinkError("a piece that is no missing part of its payload")
+            into[piece.start : piece.end], ends[piece.start] = content, piece.end
             self._changed.notify()

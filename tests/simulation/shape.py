@@ -237,6 +237,7 @@ class Shape:
         lanes = {
             "protocol.pieces.BLOCK_BYTES": 16,
             "protocol.pieces.LANE_BYTES": chance.choice([64, 640, 1024]),
+            "hospital.boundary._LEAST_PART_BYTES": 1,
             "hospital.lanes.POOL_IDLE_S": chance.choice([0.05, 0.5, 20.0]),
         }
         job = msgspec.structs.replace(self.job, trunk_memory_mib=chance.choice([3, 4, 64]))

@@ -118,17 +118,3 @@ def test_a_link_that_becomes_faster_is_filled_again(link: Link) -> None:
         link.alone_s = {"up": 0.15, "down": 0.15}
         steps_per_s(alliance, 10)
         assert steps_per_s(alliance, 10) * 0.15 >= 0.85
-
-
-def test_waiting_for_credits_does_not_lengthen_the_cycle_that_a_hospital_reports() -> None:
-    """The timetables space steps by that cycle, so the wait would feed itself."""
-
-    async def cycles_s() -> list[float]:
-        link, reported_s = hospital_link.Link(in_flight=4, size_bytes=1000), []
-        for ask_s in [0.02] + [0.7] * 1000:
-            link.note_ask(ask_s)
-            link.note_saved(took_s=0.5, longest_stage_s=0.15, lease_s=10)
-            reported_s.append(link.plan().cycle_s)
-        return reported_s
-
-    assert max(reported_s := asyncio.run(cycles_s())) == reported_s[0]

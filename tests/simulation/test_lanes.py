@@ -11,11 +11,11 @@ from splitledger.config.job import Job
 from splitledger.config.timing import timing
 from splitledger.protocol import pieces
 from splitledger.protocol.messages import Activations, Lane
-from splitledger.protocol.pieces import Piece
 from splitledger.protocol.ports import LinkError
 from tests.simulation import model
 from tests.simulation.machines import Alliance
 from tests.simulation.network import End, FakeNetwork
+from tests.simulation.pieces import Piece
 from tests.simulation.pools import FakeOutgoing
 from tests.simulation.test_crowding import longest_gap_s
 from tests.simulation.test_scheduling import training

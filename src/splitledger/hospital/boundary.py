@@ -12,7 +12,6 @@ and the digest so far.
 """
 
 import asyncio
-import collections
 import contextlib
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator
 from dataclasses import dataclass
@@ -22,7 +21,7 @@ import msgspec
 from blake3 import blake3
 
 from splitledger.buffers import aligned_buffer
-from splitledger.concurrency import now_s, race, stop
+from splitledger.concurrency import both, now_s, race, stop
 from splitledger.config.policy import Policy
 from splitledger.config.timing import LONGEST_CONVERSATION_S, RETRY_SOON_S
 from splitledger.errors import BadInputError, FatalError
@@ -80,6 +79,7 @@ from splitledger.protocol.ports import (
     LinkError,
     M,
     Network,
+    Workers,
 )
 from splitledger.protocol.rights import may_propose
 from splitledger.protocol.signatures import vouches_for
@@ -106,6 +106,8 @@ Outgoing = (
 
 Turn = Callable[[], Awaitable[None]]  # returns when a message may leave
 
+# Where the activations' early parts end. Each is made and recorded while the one before leaves.
+_PARTS, _LEAST_PART_BYTES = (1 / 8, 1 / 2), 1 << 20
 _THIN_TURN = 1.1  # times a download. The next step's backward pass may overlap what is left.
 
 _decode = msgspec.msgpack.Decoder(Outgoing).decode
@@ -139,27 +141,28 @@ class Parcel:
 
 
 class Unfinished:
-    """A step's activations, of which the thread that sends them makes the rest."""
+    """A step's activations, which leave in parts while the later parts are being made."""
 
-    def __init__(self, data: memoryview, making: Making) -> None:
-        self.data, self.making = data, self._digesting(making)
-        self._digests: dict[int, bytes] = {}  # of so many of its first bytes
+    def __init__(self, data: memoryview, make: Making) -> None:
+        self.data, self._make, self._hasher = data, make, blake3()
+        self.made = Parcel(b"", b"")
+        self.make_more()
 
-    def part(self, size_bytes: int) -> Parcel:
-        """`size_bytes` is one that `making` has yielded."""
-        return Parcel(self.data[:size_bytes], self._digests[size_bytes])
+    @property
+    def is_whole(self) -> bool:
+        return len(self.made.data) == len(self.data)
 
-    def finished(self) -> Parcel:
-        """It blocks, so it is for a worker's thread."""
-        collections.deque(self.making, 0)
-        return self.part(len(self.data))
-
-    def _digesting(self, making: Making) -> Making:
-        hasher, done_bytes = blake3(), 0
-        for made_bytes in making:
-            hasher.update(self.data[done_bytes:made_bytes])
-            self._digests[done_bytes := made_bytes] = hasher.digest(DIGEST_BYTES)
-            yield made_bytes
+    def make_more(self, to_the_end: bool = False) -> Parcel:
+        """Makes the next part, or all the rest. It is for a worker's thread."""
+        done_bytes, size_bytes = len(self.made.data), len(self.data)
+        ends = (int(each * size_bytes) for each in _PARTS if not to_the_end)
+        made_bytes = next(
+            (end for end in ends if end >= done_bytes + _LEAST_PART_BYTES), size_bytes
+        )
+        self._make(made_bytes)
+        self._hasher.update(self.data[done_bytes:made_bytes])
+        self.made = Parcel(self.data[:made_bytes], self._hasher.digest(DIGEST_BYTES))
+        return self.made
 
 
 def begin_step(
@@ -169,7 +172,8 @@ def begin_step(
     if not has_lanes:
         return begin_pass(model, state, batch)
     own = model.begin(state, batch)
-    return own, Unfinished(*own.leaving())
+    activations = Unfinished(*own.leaving())
+    return own, activations.made if activations.is_whole else activations
 
 
 def begin_pass(model: HospitalModel, state: bytes, batch: int) -> tuple[HospitalPass, Parcel]:
@@ -201,23 +205,37 @@ class Outlet:
         await self._channel.send(message, parcel.data if parcel else b"")
 
     async def send_in_pieces(
-        self, pool: ports.Outgoing, ticket: int, message: Activations, payload: Parcel | Unfinished
+        self,
+        pool: ports.Outgoing,
+        ticket: int,
+        message: Activations,
+        payload: Parcel | Unfinished,
+        workers: Workers | None,
     ) -> None:
-        """The message leaves with the first part of its payload."""
-
-        async def clear(size_bytes: int) -> None:
-            part = payload if isinstance(payload, Parcel) else payload.part(size_bytes)
-            await self._note(Activations.__name__ if size_bytes == whole_bytes else PART, part)
-            if unsent:
-                await self._channel.send(unsent.pop())
-
+        """The message leaves with the first part of its payload. `workers` make the later parts."""
         whole_bytes = memoryview(payload.data).nbytes
-        unsent = [self._checked(message, whole_bytes)]
-        if isinstance(payload, Unfinished):
-            await pool.send(ticket, payload.data, payload.making, clearing=clear)
-        else:
-            await clear(whole_bytes)
-            await pool.send(ticket, payload.data)
+        checked = self._checked(message, whole_bytes)
+        made = asyncio.Queue[Parcel]()
+        made.put_nowait(payload if isinstance(payload, Parcel) else payload.made)
+
+        async def make() -> None:
+            while isinstance(payload, Unfinished) and not payload.is_whole:
+                assert workers
+                made.put_nowait(await workers.run(payload.make_more))
+
+        async def recorded() -> AsyncIterator[int]:
+            size_bytes = 0
+            while size_bytes < whole_bytes:
+                part = await made.get()
+                while not made.empty():  # so a slow disk is waited for once, and not for each
+                    part = made.get_nowait()
+                is_first, size_bytes = not size_bytes, len(part.data)
+                await self._note(Activations.__name__ if size_bytes == whole_bytes else PART, part)
+                if is_first:
+                    await self._channel.send(checked)
+                yield size_bytes
+
+        await both(make(), pool.send(ticket, payload.data, cleared=recorded()))
 
     def _checked(self, message: Outgoing, size_bytes: int | None) -> Outgoing:
         message, kind = self._declared(message), type(message)
@@ -290,7 +308,7 @@ class Exchange:
         self._ticket = 0  # that the server has given the pass
         self._up: Opened[ports.Outgoing] | None = None
         self._down: Opened[Incoming] | None = None
-        self._held, self._comes_back, self._has_opened = held, False, False
+        self._held, self._comes_back, self._takes_pieces = held, False, False
         self._turn = held.push_async_exit(contextlib.AsyncExitStack())  # of a whole payload
         self._answer: asyncio.Task[Message] | None = None  # to activations that travel in pieces
         self.upload_s = self.download_s = 0.0  # on the link, without any wait for it
@@ -332,40 +350,47 @@ class Exchange:
             raise MiscomputedError(answer)
         if not isinstance(answer, Grant):
             raise LinkError(f"{server} sent {type(answer).__name__}, not Grant")
-        self._ticket = answer.ticket
+        self._ticket, self._takes_pieces = answer.ticket or 0, answer.ticket is not None
         return None
 
-    async def open_lanes(self, activations: Buffer) -> bool:
-        """Returns whether these can travel in pieces. Only then may they be `Unfinished`."""
-        cut, sent_bytes, lanes = self._cut, memoryview(activations).nbytes, self._lanes
-        if not self._has_opened:
-            self._has_opened = True
-            self._gradient_bytes = cut.gradient_bytes(self._studies, sent_bytes) * self._comes_back
+    async def _open_lanes(self, sent_bytes: int) -> Opened[ports.Outgoing] | None:
+        """Returns the pool for its activations, if they can travel in pieces."""
+        lanes, up = self._lanes, None
+        self._gradient_bytes = (
+            self._cut.gradient_bytes(self._studies, sent_bytes) * self._comes_back
+        )
+        if self._takes_pieces:
             up = lanes.up(self._channel, self._ticket, sent_bytes)
             self._down = lanes.down(self._channel, self._ticket, self._gradient_bytes)
-            for opened in up, self._down:
-                if opened:
-                    self._held.callback(opened.let_go)
-            self._up = up if up and await up.is_usable() else None
-            lanes.are_in_use = bool(self._up)
-        return bool(self._up)
+        for opened in up, self._down:
+            if opened:
+                self._held.callback(opened.let_go)
+        self._up = up if up and await up.is_usable() else None
+        lanes.are_in_use = bool(self._up)
+        return self._up
 
     async def upload(
-        self, activations: Parcel | Unfinished, submission: Submission | None = None
+        self,
+        activations: Parcel | Unfinished,
+        submission: Submission | None = None,
+        workers: Workers | None = None,
     ) -> None:
-        """Sends the activations, and returns once the kernel has taken all of them."""
+        """Returns once all of them are on their way. `workers` finish any that are unfinished."""
         reach("hospital.granted")
         cut, sent_bytes, lanes = self._cut, memoryview(activations.data).nbytes, self._lanes
         if len(cut.split(activations.data)) != self._studies:
             raise _stopped(Activations)
         spared_bytes = self._studies * cut.activation_bytes - sent_bytes
-        await self.open_lanes(activations.data)
-        if up := self._up:
+        if up := await self._open_lanes(sent_bytes):
             message = Activations(spared_bytes, submission, up.name)
-            sending = self._outlet.send_in_pieces(up.pool, self._ticket, message, activations)
+            sending = self._outlet.send_in_pieces(
+                up.pool, self._ticket, message, activations, workers
+            )
             await self._explained(self._unless_answered(sending))
         else:
-            assert isinstance(activations, Parcel)
+            if isinstance(activations, Unfinished):
+                assert workers
+                activations = await workers.run(activations.make_more, True)
             async with contextlib.AsyncExitStack() as writing:
 
                 async def turn() -> None:

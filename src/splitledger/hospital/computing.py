@@ -41,9 +41,7 @@ class Computing:
         step = work.step
         exchange.of_studies(self._job.batch_studies(step.id.hospital, step.batch))
         submission = self._store.signer.signed(Submission(step, self._store.state.position))
-        if isinstance(activations, Unfinished) and not await exchange.open_lanes(activations.data):
-            activations = await self._workers.run(activations.finished)
-        await exchange.upload(activations, submission)
+        await exchange.upload(activations, submission, self._workers)
         features = await exchange.features()
         with declined_if_non_finite():
             turning_s = now_s()

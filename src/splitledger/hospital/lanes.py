@@ -208,7 +208,8 @@ class Lanes:
     ) -> Opened[P] | None:
         server, most = channel.peer, self._most_lanes(channel.peer)
         # On fewer lanes, or within one machine, a pass's own connection is as quick and costs less.
-        if channel.is_local or (lanes := min(size_bytes // pieces.LANE_BYTES, most)) < 2:
+        lanes = min(size_bytes // pieces.LANE_BYTES, most)
+        if channel.is_local or lanes < 2 or not self._network.has_pools:
             return None
         opened = pools.get(server)
         if opened and (not opened.pool.is_open or opened.pool.is_worn or lanes >= 2 * opened.lanes):

@@ -343,16 +343,11 @@ class _Pass:
         return self._sent
 
     def leaving(self) -> tuple[memoryview, Making]:
-        return self._sent, self._making()
+        return self._sent, self._make
 
-    def _making(self) -> Making:
-        last, study_bytes = self._last, self._network.cut.activation_bytes
-        if last and self._network.wire.is_plain:
-            for end in last.ends_of_tiles(study_bytes):
-                last.forward_until(end)
-                yield end * study_bytes
-        else:
-            yield len(self._sent)
+    def _make(self, size_bytes: int) -> None:
+        if self._last and self._network.wire.is_plain:
+            self._last.forward_until(math.ceil(size_bytes / self._network.cut.activation_bytes))
 
     def arriving(self, into: memoryview) -> Arriving:
         wire = self._network.wire

@@ -115,7 +115,7 @@ class Measured(Tagged, frozen=True):
 
 
 class Grant(Tagged, frozen=True):
-    ticket: Number = 0  # which names the pass in its pieces
+    ticket: Number | None = None  # which names the pass in its pieces, if the server takes any
 
 
 class Redirect(Tagged, frozen=True):

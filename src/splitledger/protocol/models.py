@@ -9,7 +9,7 @@ Every call may block for as long as it computes, and calls may come from several
 
 import math
 import statistics
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple, Protocol
 
 import msgspec
@@ -17,13 +17,13 @@ import msgspec
 Buffer = bytes | bytearray | memoryview
 Allocate = Callable[[int], memoryview]  # writable memory of so many bytes
 
-# A payload's arithmetic hides behind the wire. Both of these run on the thread that moves it.
-# Each `next` computes a little more of a payload, and yields how many of its first bytes are final.
-Making = Iterator[int]
+# A payload's arithmetic hides behind the wire.
+# Computes at least so many of a payload's first bytes.
+Making = Callable[[int], None]
 # Is told how many of a payload's first bytes have come, and may compute with them.
 Arriving = Callable[[int], None]
-# Is handed a payload that may begin to leave, although it is still being made.
-Leaving = Callable[[memoryview, Making], None]
+# Is told, on the event loop, how many first bytes are final of a payload that is still being made.
+Leaving = Callable[[memoryview, int], None]
 
 
 class NonFiniteError(Exception):
@@ -241,8 +241,7 @@ class TrunkPass(Protocol):
         """Does what `backward` does with a copy less, and hashes the trunk's gradient.
 
         That gradient may lie in memory from `allocate`, or keep all of the pass's memory alive.
-        If the activations' gradient can leave early, `leaving` is called once, on the event loop.
-        Its `Making` blocks, and raises `ModelError` in place of the last bytes if this call fails.
+        `leaving` may hear of the activations' gradient, but never of its last bytes.
         """
 
 

@@ -6,6 +6,7 @@ is the event loop's. So the code that runs on sockets, disks and etcd also runs 
 
 from collections.abc import (
     AsyncGenerator,
+    AsyncIterator,
     Awaitable,
     Callable,
     Collection,
@@ -19,7 +20,7 @@ from typing import Literal, NamedTuple, Protocol, TypeVar, TypeVarTuple
 import msgspec
 
 from splitledger.protocol.messages import Message, RaftRole
-from splitledger.protocol.models import Allocate, Arriving, Buffer, Making, NonFiniteError, Scores
+from splitledger.protocol.models import Allocate, Arriving, Buffer, NonFiniteError, Scores
 from splitledger.protocol.steps import Blob, Reason
 
 M = TypeVar("M", bound=Message)
@@ -131,8 +132,6 @@ class Channel(Protocol):
 
 
 Handler = Callable[[Channel, Message], Awaitable[None]]
-# Returns once so many of a payload's first bytes may leave. The number is one that `Making` gave.
-Clearing = Callable[[int], Awaitable[None]]
 
 
 class Pool(Protocol):
@@ -160,12 +159,12 @@ class Outgoing(Pool, Protocol):
         self,
         ticket: int,
         data: Buffer,
-        making: Making | None = None,
         rank: float = 0.0,
-        clearing: Clearing | None = None,
+        cleared: AsyncIterator[int] | None = None,
     ) -> None:
-        """Returns once the kernel has taken all of it.
+        """Returns once it needs the memory no more, and all of it is on its way.
 
+        `cleared` yields how many of the first bytes may leave, and at last the whole size.
         Of a node's payloads, the one of the lowest `rank` has the link first, and then the oldest.
         """
 
@@ -186,6 +185,10 @@ class Network(Protocol):
 
     def dial(self, peer: str, purpose: str = "") -> AbstractAsyncContextManager[Channel]:
         """Holds a conversation, on a connection that was last used for this `purpose` if it can."""
+
+    @property
+    def has_pools(self) -> bool:
+        """Whether the next two can be used."""
 
     def outgoing(self) -> Outgoing: ...
 

@@ -1,4 +1,4 @@
-"""Finds how fast a sender may go on a path or a link, and spaces its pieces accordingly.
+"""Finds how fast a sender may go on a path or a link.
 
 TCP's windows alone let a payload out in one burst, which a short queue drops and a long one makes
 every small message wait behind. So pieces are *paced*, and the pace follows what is acknowledged:
@@ -26,7 +26,6 @@ RESTING_GAIN = 0.97
 RESTING_ROUNDS = 16
 QUEUE_S = 0.006  # beyond the shortest round trip. A shorter queue shows itself by its losses.
 LOST_SHARE = 0.005
-LEAD_S = 0.005  # by which the first sender may be ahead of a timetable, or late and lose nothing
 _LATELY = 8  # rounds
 _NEARLY = 0.85  # of the speed: a queue beside a lower rate is none of this sender's making
 _SHORT = 0.99  # of the pace: if less than this arrives through a rest, the path has become slower
@@ -126,20 +125,3 @@ class Speed:
                 self._rates.clear()
         if self._resting in (0, RESTING_ROUNDS):
             self._rested.clear()
-
-
-class Timetable:
-    """Shares a path or a link between senders, piece by piece.
-
-    The earlier a sender's place, the further ahead it may book. So it has all the time that it can
-    use, and the next gets the rest. Whoever is slow or stalled books nothing, and holds up nobody.
-    """
-
-    def __init__(self) -> None:
-        self._free_s = -math.inf
-
-    def wait_s(self, at_s: float, place: int) -> float:
-        return self._free_s - at_s - LEAD_S / (1 + place)
-
-    def book(self, at_s: float, takes_s: float) -> None:
-        self._free_s = max(self._free_s, at_s) + takes_s

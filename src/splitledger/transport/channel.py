@@ -42,7 +42,7 @@ _MOST_KEEPALIVES = 1024  # at once, so that a flood of them does not hold the ev
 _SMALL_BYTES = 1 << 15  # a payload this small is sent in one write with its message
 # So much of a larger one is, too. A tensor begins at a page, and OpenSSL's buffer just after one.
 # AMD's Zen 3 copies very slowly between such places, so the other records start in mid-page.
-SHIFT_BYTES = 1 << 10
+_SHIFT_BYTES = 1 << 10
 _BACKLOG_BYTES = 1 << 20
 _BROKEN = (OSError, msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 _decode = msgspec.msgpack.Decoder(Message).decode
@@ -124,19 +124,19 @@ class TlsChannel:
         finally:
             self._is_conversing = False
 
-    def lend(self) -> tuple[TlsSocket, bytes]:
-        """Gives up the connection for good, to be a lane. Also returns what it has read ahead."""
-        if self._unread_bytes:
-            raise LinkError(f"{self.peer} sent an unexpected payload")
+    def lend(self) -> TlsSocket:
+        """Gives up the connection for good, to be a lane."""
+        if self._unread_bytes or self._inbox.lstrip(_KEEPALIVE):
+            raise LinkError(f"{self.peer} sent a piece before its lane was open")
         self._unwatch()
-        self._is_conversing, self._socket.is_pumping = False, True
-        return self._socket, self._inbox
+        self._is_conversing = False
+        return self._socket
 
-    def count(self, size_bytes: int) -> None:
-        """Counts what a lane is about to carry."""
-        if self._carried_bytes >= 2 * WORN_BYTES:
+    def note_carried(self, size_bytes: int) -> None:
+        """Is told how much it has carried as a lane."""
+        self._carried_bytes = size_bytes
+        if size_bytes >= 2 * WORN_BYTES:
             raise OSError("a connection has reached the usage limit of its TLS keys")
-        self._carried_bytes += size_bytes
 
     def is_idle(self) -> bool:
         """Still open, and between frames in both directions."""
@@ -193,8 +193,8 @@ class TlsChannel:
                 self._socket.tuning.limit_backlog(
                     min(_BACKLOG_BYTES, max(PUMPED_BYTES, len(payload) // 4))
                 )
-                await self._write(head + payload[:SHIFT_BYTES])
-                await self._write(memoryview(payload)[SHIFT_BYTES:])
+                await self._write(head + payload[:_SHIFT_BYTES])
+                await self._write(memoryview(payload)[_SHIFT_BYTES:])
         except OSError as error:
             raise LinkError(str(error)) from None
         self._end_frame(len(payload))

@@ -1,247 +1,124 @@
-"""The end of a pool that receives.
-
-Each payload that is being received has a thread, and one of those at a time is the *reader*. It
-puts each piece straight into its payload's memory, whichever that is. It leaves off once its own
-payload has grown, to compute with that, and another thread may read meanwhile.
+"""The end of a pool that receives. `pieces.h` puts each piece straight into its payload's memory.
 
 A lane waits at a piece whose payload is expected but has no memory yet. Any other piece is of a
 pass that has been given up, and is dropped.
+
+Between turns the thread tells each payload's `Arriving` how much has come. That may compute, but
+for only half of the time, as the bytes come first. The pass does whatever is left.
 """
 
-import os
-import select
-import threading
+import itertools
 import time
-import weakref
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from splitledger.config.timing import KEEPALIVE_S, SERVER_SILENCE_S, timing
 from splitledger.protocol.models import Arriving
-from splitledger.protocol.pieces import HEAD_BYTES, KEEPALIVE, Assembly, Piece, PieceError
+from splitledger.protocol.pieces import BLOCK_BYTES
 from splitledger.protocol.ports import LinkError
-from splitledger.transport.channel import MAX_PAYLOAD_BYTES, TlsChannel
-from splitledger.transport.pools import TURN_MS, TlsPool
-from splitledger.transport.tls import PUMPS, TlsSocket
+from splitledger.transport import session
+from splitledger.transport.channel import TlsChannel
+from splitledger.transport.pools import TURN_S, LaneFacts, Payload, TlsPool
+from splitledger.transport.tls import TlsSocket
 
-_TELL_BYTES = 1 << 20  # `Arriving` is told of so much at least
-_REST_MS = (
-    4  # for which the reader waits for the rest of its pieces, while other lanes may have more
-)
-_DROPPED = memoryview(bytearray(1 << 16))  # which nobody reads
+_TELL_BYTES = 2 << 20  # `Arriving` is told of this much more at a time, or of up to twice as much
+_MISSING, _BEGUN = 0, 1  # marks, as in `pieces.h`
+_DROPPED = bytearray(), bytearray(), -1, 0  # stands for the payload of a ticket that has none
 
 
 @dataclass(eq=False)
-class _Payload:
-    ticket: int
-    into: memoryview | None  # until its pass has let go
-    assembly: Assembly
-    wanted_bytes: int = 0  # of its first, for which its thread waits
-    is_given_up: bool = False
+class _Coming(Payload):
+    serial: int
+    marks: bytearray  # of its blocks
+    arriving: Arriving | None
+    told_bytes: int = 0
 
     @property
-    def has_what_it_wants(self) -> bool:
-        return self.is_given_up or self.assembly.whole_bytes >= self.wanted_bytes
+    def whole_bytes(self) -> int:
+        """How many of its first bytes have all come."""
+        gaps = [at for mark in (_MISSING, _BEGUN) if (at := self.marks.find(mark)) >= 0]
+        return min(gaps) * BLOCK_BYTES if gaps else len(self.memory)
+
+    @property
+    def as_given(self) -> tuple[int, memoryview, bytearray, int, int]:
+        """Its last field is how many whole bytes end a turn."""
+        size_bytes = len(self.memory)
+        more_bytes = self.whole_bytes + _TELL_BYTES if self.arriving else size_bytes
+        return self.ticket, self.memory, self.marks, self.serial, min(more_bytes, size_bytes)
 
 
-@dataclass(eq=False)
-class _Lane:
-    channel: TlsChannel
-    connection: TlsSocket
-    unread: bytes  # that came with its opening
-    opened_s: float = field(default_factory=time.monotonic)
-    heard_s: float = field(default_factory=time.monotonic)
-    head: bytes = b""
-    piece: Piece | None = None  # from its head to its end
-    payload: _Payload | None = None  # once the piece has been let in
-    done_bytes: int = 0  # of the piece
-    may_have_more: bool = True  # in TLS, which no poll sees
-    is_watched: bool = False
-    keepalives: int = 0
-
-    def read_unread(self, into: memoryview) -> int:
-        count = min(len(into), len(self.unread))
-        into[:count], self.unread = self.unread[:count], self.unread[count:]
-        return count
-
-    def note_read(self, count: int, wanted_bytes: int) -> None:
-        self.may_have_more = count == wanted_bytes
-        if count:
-            self.heard_s = time.monotonic()
-
-
-class Incoming(TlsPool):
+class Incoming(TlsPool[_Coming]):
     def __init__(
         self, is_trusted: Callable[[TlsChannel], bool], is_expected: Callable[[int], bool]
     ) -> None:
         super().__init__(is_trusted)
         self._is_expected = is_expected
-        self._lanes: dict[int, _Lane] = {}
-        self._payloads: dict[int, _Payload] = {}
-        self._changed = threading.Condition()
-        self._has_a_reader = False
-        self._filling: list[_Payload | None] = []  # whose memory the reader is writing to
-        self._moved_s = 0.0  # when the last byte of a piece came, or a payload was first awaited
-        self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)  # which wakes the reader
-        weakref.finalize(self, os.close, self._bell)
-        self._readable = select.poll()
-        self._readable.register(self._bell, select.POLLIN)
+        self._serials = itertools.count(1)
+        self._held_for: set[int] = set()
+        self._opened_s = self._awaited_s = self._may_tell_s = time.monotonic()
 
     async def receive(
         self, ticket: int, into: memoryview, arriving: Arriving | None = None
     ) -> None:
-        def give_up() -> None:
-            with self._changed:
-                payload.is_given_up = True
-                self._changed.notify_all()
-            os.eventfd_write(self._bell, 1)
+        if any(each.ticket == ticket for each in self._payloads):
+            raise LinkError("two passes have been given one ticket")
+        marks, self._awaited_s = bytearray(-(-into.nbytes // BLOCK_BYTES)), time.monotonic()
+        payload = _Coming(ticket, into.cast("B"), next(self._serials), marks, arriving)
+        try:
+            await self._move(payload)
+        finally:
+            payload.arriving = None  # which keeps the memory alive
 
-        payload = _Payload(ticket, into.cast("B"), Assembly(into.nbytes))
-        await PUMPS.run(self._gather, payload, into.nbytes, arriving, give_up=give_up)
-
-    def _add(self, channel: TlsChannel, connection: TlsSocket, unread: bytes) -> None:
+    def _add(self, channel: TlsChannel, connection: TlsSocket) -> None:
         connection.tuning.open_window()
-        lane = _Lane(channel, connection, unread)
-        self._lanes = self._lanes | {connection.fileno(): lane}  # as a reader may have the old
+        self._awaited_s = time.monotonic()
 
-    def _gather(self, payload: _Payload, size_bytes: int, arriving: Arriving | None) -> None:
-        with self._changed:
-            if self._payloads.setdefault(payload.ticket, payload) is not payload:
-                raise LinkError("two passes have been given one ticket")
-            self._moved_s = time.monotonic()
-        os.eventfd_write(self._bell, 1)
-        try:
-            whole_bytes = 0
-            while whole_bytes < size_bytes:
-                payload.wanted_bytes = (
-                    min(whole_bytes + _TELL_BYTES, size_bytes) if arriving else size_bytes
-                )
-                self._until_come(payload)
-                if payload.is_given_up:
-                    return
-                whole_bytes = payload.assembly.whole_bytes
-                if arriving:
-                    arriving(whole_bytes)
-        finally:
-            with self._changed:
-                del self._payloads[payload.ticket]
-                payload.into = None
-                self._changed.wait_for(lambda: payload not in self._filling)
+    def _take_turn(self, payloads: list[_Coming]) -> list[_Coming]:
+        # In this order, as a pass may begin to receive, and so expect no more, at any moment.
+        unexpected = {ticket for ticket in self._held_for if not self._is_expected(ticket)}
+        unwanted = unexpected - {each.ticket for each in self._payloads}
+        given = *(each.as_given for each in payloads), *((each, *_DROPPED) for each in unwanted)
+        began_s = time.monotonic()
+        with self._lanes_lock:
+            told = session.compiled().gather(self._sessions, given, self._bell, TURN_S)
+        lanes = self._heed(told)
+        self._held_for = {lane.held_for for lane in lanes if lane.held_for >= 0}
+        self._require_heard(lanes, began_s)
+        if not (ended := [each for each in payloads if each.whole_bytes == len(each.memory)]):
+            self._tell(payloads)
+        return ended + [each for each in payloads if each.error]
 
-    def _until_come(self, payload: _Payload) -> None:
-        with self._changed:
-            self._changed.wait_for(lambda: payload.has_what_it_wants or not self._has_a_reader)
-            if payload.has_what_it_wants:
-                return
-            self._has_a_reader = True
-        try:
-            while not payload.has_what_it_wants:
-                with self._closing_on_failure():
-                    self._read_lanes()
-        finally:
-            with self._changed:
-                self._has_a_reader = False
-                self._changed.notify_all()
+    def _tell(self, payloads: list[_Coming]) -> None:
+        if (began_s := time.monotonic()) < self._may_tell_s:
+            return
+        for payload in payloads:
+            whole_bytes = min(payload.whole_bytes, payload.told_bytes + 2 * _TELL_BYTES)
+            if payload.arriving and whole_bytes > payload.told_bytes:
+                payload.told_bytes = whole_bytes
+                try:
+                    payload.arriving(whole_bytes)
+                except Exception as error:  # which is that pass's alone
+                    payload.error = error
+        self._may_tell_s = 2 * time.monotonic() - began_s
 
-    def _read_lanes(self) -> None:
-        """Reads a piece at most from each lane."""
-        lanes = self._lanes
-        for number, lane in lanes.items():
-            if lane.is_watched == self._waits(lane):
-                lane.is_watched = not lane.is_watched
-                self._readable.register(number, select.POLLIN if lane.is_watched else 0)
-        is_pending = any(lane.is_watched and lane.may_have_more for lane in lanes.values())
-        for number, events in self._readable.poll(0 if is_pending else TURN_MS):
-            if number == self._bell:
-                os.eventfd_read(number)
-            else:
-                lanes[number].may_have_more = True
-                if not events & select.POLLIN:
-                    raise OSError("the peer has hung up")
-        for lane in lanes.values():
-            if lane.may_have_more and not lane.piece:
-                self._read_head(lane)
-        begun = [
-            (each, each.piece) for each in lanes.values() if each.piece and not self._waits(each)
-        ]
-        if any(lane.may_have_more for lane, _ in begun):
-            self._read_bodies(begun)
-        self._require_heard()
-
-    def _waits(self, lane: _Lane) -> bool:
-        if not lane.piece or lane.payload or lane.done_bytes:
-            return False
-        return self._is_expected(lane.piece.ticket) and lane.piece.ticket not in self._payloads
-
-    def _read_head(self, lane: _Lane) -> None:
-        more = memoryview(bytearray(HEAD_BYTES - len(lane.head)))
-        if not (count := lane.read_unread(more)):
-            lane.note_read(count := lane.connection.read_for(more, 0), len(more))
-        come = lane.head + more[:count]
-        lane.head = come.lstrip(KEEPALIVE)
-        lane.keepalives += len(come) - len(lane.head)
-        if lane.keepalives > (time.monotonic() - lane.opened_s + SERVER_SILENCE_S) / KEEPALIVE_S:
-            raise PieceError("nothing but keepalives")
-        if len(lane.head) == HEAD_BYTES:
-            lane.piece, lane.head, lane.done_bytes = Piece.of(lane.head), b"", 0
-            if lane.piece.end > MAX_PAYLOAD_BYTES:
-                raise PieceError("an oversized piece")
-            lane.channel.count(lane.piece.end - lane.piece.start)
-
-    def _read_bodies(self, begun: list[tuple[_Lane, Piece]]) -> None:
-        parts: list[tuple[TlsSocket, memoryview]] = []
-        try:
-            with self._changed:
-                parts += [(lane.connection, self._room_for(lane, piece)) for lane, piece in begun]
-                self._filling = [lane.payload for lane, _ in begun]
-            if any(lane.unread for lane, _ in begun):
-                counts = [
-                    lane.read_unread(part[1]) for (lane, _), part in zip(begun, parts, strict=True)
-                ]
-            else:
-                counts = TlsSocket.read_each(parts, _REST_MS)
-                for (lane, _), count, part in zip(begun, counts, parts, strict=True):
-                    lane.note_read(count, len(part[1]))
-            for (lane, piece), count in zip(begun, counts, strict=True):
-                lane.done_bytes += count
-                if piece.start + lane.done_bytes == piece.end:
-                    if lane.payload:
-                        lane.payload.assembly.end(piece)
-                    lane.piece = lane.payload = None
-            if any(counts):
-                self._moved_s = time.monotonic()
-        finally:
-            for _, room in parts:  # as an error's traceback may go to another pass
-                room.release()
-            with self._changed:
-                filled, self._filling = self._filling, []
-                if any(
-                    each and (each.into is None or each.has_what_it_wants) for each in set(filled)
-                ):
-                    self._changed.notify_all()
-
-    def _room_for(self, lane: _Lane, piece: Piece) -> memoryview:
-        if not (lane.payload or lane.done_bytes) and piece.ticket in self._payloads:
-            self._payloads[piece.ticket].assembly.begin(piece)
-            lane.payload = self._payloads[piece.ticket]
-        if lane.payload and lane.payload.into is not None:
-            return lane.payload.into[piece.start + lane.done_bytes : piece.end]
-        return _DROPPED[: piece.end - piece.start - lane.done_bytes]
-
-    def _require_heard(self) -> None:
+    def _require_heard(self, lanes: list[LaneFacts], at_s: float) -> None:
         """A lane that is cut loses its pieces without a word, while the others' keepalives go on.
 
         On a thin link keepalives are lost beside a payload, so no lane is judged while one moves.
+        `at_s` is from before the turn, so a node that was itself paused blames nobody.
         """
-        at_s, silence_s = time.monotonic(), timing().silence_s
-        if at_s - self._moved_s < silence_s:
+        most_keepalives = (at_s - self._opened_s + SERVER_SILENCE_S) / KEEPALIVE_S
+        if max(lane.keepalives for lane in lanes) > most_keepalives:
+            raise OSError("nothing but keepalives")
+        silence_s = timing().silence_s
+        if (still_s := at_s - max(self._awaited_s, *(lane.moved_s for lane in lanes))) < silence_s:
             return
-        lanes = [lane for lane in self._lanes.values() if not lane.may_have_more]
-        silences_s = [at_s - lane.heard_s for lane in lanes]
-        if len(lanes) == len(self._lanes) > 0 and min(silences_s) > silence_s:
+        listening = [lane for lane in lanes if lane.held_for < 0]
+        silences_s = [at_s - max(lane.heard_s, self._opened_s) for lane in listening]
+        if len(listening) == len(lanes) and min(silences_s) > silence_s:
             # The peer may only be paused, which is borne as long as in its conversations.
-            self._moved_s = at_s
-            if min(silences_s) > lanes[0].channel.patience_s + silence_s:
+            self._awaited_s = at_s
+            if min(silences_s) > self._channels[0].patience_s + silence_s:
                 raise OSError("they have all been silent")
-        elif min(at_s - self._moved_s, max(silences_s, default=0.0)) > 2 * silence_s:
+        elif min(still_s, max(silences_s, default=0.0)) > 2 * silence_s:
             raise OSError("one of them has been silent")

@@ -1,22 +1,30 @@
-"""Shares a node's link between the payloads that it sends, by the rules of `protocol/speeds.py`.
+"""Shares a node's link between the payloads that it sends, at the speeds of `protocol/speeds.py`.
 
 Each peer has a path with a speed of its own. The link's speed counts only if several paths have
-lately filled it, and a path alone is never held back by what was found for others. Senders ask from
-their own threads. The event loop looks at TCP's counters, also after the kernel has a payload.
+lately filled it, and a path alone is never held back by what was found for others. The event loop
+looks at TCP's counters, also after the kernel has a payload, and sets the *cells* by which the
+pools' threads go (`pieces.h`).
+
+A thread books the path and the link for each piece. The earlier a sender's place, the further ahead
+it may book the link. So it has all the time that it can use, and the next gets the rest. Whoever is
+slow or stalled books nothing, and holds up nobody.
 """
 
 import asyncio
 import contextlib
 import itertools
 import math
-import threading
 import time
+from array import array
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from splitledger.protocol.speeds import Look, Speed, Timetable
+from splitledger.protocol.speeds import Look, Speed
 from splitledger.transport.tuning import Tuning
 
+FREE_S, BYTES_S = range(2)  # the cells of a path or a link
+SENT, READY, LEAD_S = range(3)  # of a sender
+_MOST_LEAD_S = 0.002  # by which the first sender may book ahead
 _THIN = 0.5  # of the fastest path: a slower one cannot make up for lost time, and so goes first
 _DOUBLES_S = 5.0  # its speed is taken to double in this time, unless it is found full again
 
@@ -24,7 +32,7 @@ _DOUBLES_S = 5.0  # its speed is taken to double in this time, unless it is foun
 @dataclass(eq=False)
 class Path:
     speed: Speed = field(default_factory=Speed)
-    timetable: Timetable = field(default_factory=Timetable)
+    cells: "array[float]" = field(default_factory=lambda: array("d", [0.0, math.inf]))
     lanes: list[Tuning] = field(default_factory=list)
     looked_s: float = -math.inf
 
@@ -33,17 +41,18 @@ class Path:
 class Sender:
     path: Path
     order: tuple[float, int]
+    cells: "array[float]" = field(default_factory=lambda: array("d", [0.0, 0.0, 0.0]))
 
 
 class Link:
     def __init__(self) -> None:
+        self.cells = array("d", [0.0, math.inf])
         self._paths: dict[str, Path] = {}
-        self._speed, self._timetable = Speed(), Timetable()
+        self._speed = Speed()
         self._senders: list[Sender] = []
         self._busy: set[Path] = set()  # that have a sender, or bytes on their way
         self._numbers = itertools.count()
         self._fastest_bytes_s = 0.0  # of the paths' paces
-        self._lock = threading.Lock()
         self._timer: asyncio.TimerHandle | None = None
 
     @property
@@ -58,37 +67,22 @@ class Link:
 
     @contextlib.contextmanager
     def sending(self, path: Path, rank: float) -> Iterator[Sender]:
-        sender = Sender(path, (rank, next(self._numbers)))
-        self._senders = [*self._senders, sender]  # a new list, as threads may be reading the old
+        self._senders.append(sender := Sender(path, (rank, next(self._numbers))))
+        self._give_places()
         if path.lanes:
             self._busy.add(path)
             self._timer = self._timer or asyncio.get_running_loop().call_later(0, self._look)
         try:
             yield sender
         finally:
-            self._senders = [each for each in self._senders if each is not sender]
+            self._senders.remove(sender)
+            self._give_places()
 
-    def wait_s(self, sender: Sender) -> float:
-        """Returns how long the sender must wait before it books any more."""
-
-        def order(each: Sender) -> tuple[bool, tuple[float, int]]:
-            return not self._is_thin(each.path), each.order
-
-        others = (each for each in self._senders if each.path is not sender.path)
-        place, at_s = sum(order(each) < order(sender) for each in others), time.monotonic()
-        return max(sender.path.timetable.wait_s(at_s, 0), self._timetable.wait_s(at_s, place))
-
-    def book(self, sender: Sender, size_bytes: int) -> None:
-        pace_bytes_s, at_s = sender.path.speed.pace_bytes_s, time.monotonic()
-        link_bytes_s = max(self._own_bytes_s, self._fastest_bytes_s, pace_bytes_s)
-        with self._lock:
-            sender.path.timetable.book(at_s, size_bytes / pace_bytes_s)
-            self._timetable.book(at_s, size_bytes / link_bytes_s)
-
-    @property
-    def _own_bytes_s(self) -> float:
-        is_known = time.monotonic() - self._speed.full_s < 2 * _DOUBLES_S
-        return self._speed.pace_bytes_s if is_known else math.inf
+    def _give_places(self) -> None:
+        """A pool sends its own payloads in order, so all of one path have its best place."""
+        places: dict[Path, int] = {}
+        for sender in sorted(self._senders, key=lambda e: (not self._is_thin(e.path), e.order)):
+            sender.cells[LEAD_S] = _MOST_LEAD_S / (1 + places.setdefault(sender.path, len(places)))
 
     def _is_thin(self, path: Path) -> bool:
         return path.speed.pace_bytes_s < _THIN * self._fastest_bytes_s
@@ -101,7 +95,9 @@ class Link:
             if at_s - path.looked_s >= path.speed.look_s:
                 looks.append(look := _together([lane.look() for lane in path.lanes]))
                 path.speed.note(at_s, look, len(busy) == 1 or self._is_thin(path))
-                path.looked_s = at_s
+                path.looked_s, path.cells[BYTES_S] = at_s, path.speed.pace_bytes_s
+                for lane in path.lanes:
+                    lane.spare_it_the_pause(path.speed.bytes_s / len(path.lanes))
                 is_sending = any(each.path is path for each in self._senders)
                 if not (is_sending or look.arrived_bytes or any(e.is_busy for e in path.lanes)):
                     self._busy.remove(path)
@@ -111,6 +107,9 @@ class Link:
             )
         speeds = [path.speed for path in self._paths.values() if path.speed.bytes_s]
         self._fastest_bytes_s = max((each.pace_bytes_s for each in speeds), default=0.0)
+        is_known = at_s - self._speed.full_s < 2 * _DOUBLES_S
+        own_bytes_s = self._speed.pace_bytes_s if is_known else math.inf
+        self.cells[BYTES_S] = max(own_bytes_s, self._fastest_bytes_s)
         loop = asyncio.get_running_loop()
         self._timer = loop.call_later(look_s, self._look) if self._busy else None
 

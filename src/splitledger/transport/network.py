@@ -59,6 +59,7 @@ from splitledger.protocol.ports import (
 )
 from splitledger.protocol.release import RELEASE, job_in, label_of
 from splitledger.protocol.sightings import Sightings
+from splitledger.transport import session
 from splitledger.transport.bypass import Bypass
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.crowding import Crowding, close_idle
@@ -168,6 +169,10 @@ class TlsNetwork:
         else:
             channel.close()
         self._close_expired()
+
+    @property
+    def has_pools(self) -> bool:
+        return bool(session.compiled())
 
     def outgoing(self) -> Outgoing:
         return Outgoing(self.trust.holds, self._link)

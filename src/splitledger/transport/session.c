@@ -9,6 +9,9 @@
 #include <Python.h>
 
 #include <errno.h>
+#include <linux/tcp.h>
+#include <math.h>
+#include <netinet/in.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <poll.h>
@@ -19,7 +22,7 @@ enum {
     CHUNK_BYTES = 1 << 18, /* which stays in the processor's cache */
     RECORD_BYTES = 1 << 14,
     FRAMING_BYTES = 22,    /* a record's header, type and tag */
-    MOST_PARTS = 32,
+    HEAD_BYTES = 13,       /* of a piece */
     BRIEF_BYTES = 1 << 15, /* so little is moved sooner than Python's lock is handed over */
 };
 
@@ -29,11 +32,24 @@ typedef struct {
     size_t start, end, capacity;
 } Queue;
 
+/* What a session keeps as a lane: see pieces.h. */
+typedef struct {
+    char head[HEAD_BYTES];
+    size_t head_bytes, start, at, end; /* of the piece that is coming */
+    unsigned ticket;
+    long serial;        /* of the payload that has let the piece in */
+    int is_dry;         /* so only its socket can have more */
+    unsigned last_lane; /* that the pool has sent on, if this is its first */
+    double heard_s, moved_s;
+    unsigned long long carried_bytes, keepalives;
+} Piece;
+
 typedef struct {
     PyObject_HEAD
     SSL *ssl;
     int socket;
     Queue incoming, outgoing;
+    Piece piece;
     char release[256], peer_release[256]; /* as in ALPN: a length, and that many bytes */
     char failure[200];                    /* once it is set, every call fails of it */
 } Session;
@@ -231,90 +247,6 @@ static PyObject *write_from(Session *self, PyObject *arguments) {
     return move(self, arguments, "y*i", write_for);
 }
 
-/* Several connections' parts of a payload, for which Python's lock is handed over only once. */
-
-typedef struct {
-    Session *session;
-    Py_buffer buffer;
-    size_t done;
-    int has_failed;
-} Part;
-
-static void move_part(Part *part, Loop *loop) {
-    Session *self = part->session;
-    int error = 0;
-    if (!*self->failure)
-        part->done += loop(self, (char *)part->buffer.buf + part->done,
-                           part->buffer.len - part->done, 0, &error);
-    part->has_failed = *self->failure || (error && error != EAGAIN);
-    release_if_empty(&self->incoming);
-    release_if_empty(&self->outgoing);
-}
-
-static int is_whole(Part *part) { return part->done == (size_t)part->buffer.len; }
-
-static void write_parts(Part *parts, int count, int for_ms) {
-    for (Part *part = parts; part < parts + count; part++)
-        if (part == parts || part[-1].session != part->session || is_whole(part - 1))
-            move_part(part, write_for);
-}
-
-static void read_parts(Part *parts, int count, int for_ms) {
-    struct pollfd watched[MOST_PARTS];
-    long until_ms = now_ms() + for_ms, left_ms;
-    for (int n = 0; n < count; n++)
-        watched[n] = (struct pollfd){parts[n].session->socket, POLLIN, POLLIN};
-    for (int open = count;;) {
-        for (int n = 0; n < count; n++) {
-            if (watched[n].revents)
-                move_part(parts + n, read_for);
-            if (parts[n].has_failed)
-                return;
-            if (watched[n].fd >= 0 && is_whole(parts + n))
-                watched[n].fd = -1, open--;
-        }
-        if (!open || (left_ms = until_ms - now_ms()) <= 0 || poll(watched, count, left_ms) <= 0)
-            return;
-    }
-}
-
-static PyObject *move_each(PyObject *arguments, const char *format, void move(Part *, int, int)) {
-    Part parts[MOST_PARTS] = {0};
-    PyObject *pairs, *counts = NULL;
-    int count = 0, for_ms = 0;
-    if (!PyArg_ParseTuple(arguments, "O!|i", &PyTuple_Type, &pairs, &for_ms))
-        return NULL;
-    if (PyTuple_Size(pairs) > MOST_PARTS)
-        return PyErr_Format(PyExc_ValueError, "more than %d parts", MOST_PARTS);
-    while (count < PyTuple_Size(pairs) &&
-           PyArg_ParseTuple(PyTuple_GetItem(pairs, count), format, session_type,
-                            &parts[count].session, &parts[count].buffer))
-        count++;
-    if (!PyErr_Occurred()) {
-        PyThreadState *thread = PyEval_SaveThread();
-        ERR_clear_error();
-        move(parts, count, for_ms);
-        PyEval_RestoreThread(thread);
-        counts = PyList_New(count);
-    }
-    for (int n = 0; n < count; n++) {
-        if (counts && parts[n].has_failed && !parts[n].done && raises(parts[n].session, EPIPE))
-            Py_CLEAR(counts);
-        else if (counts)
-            PyList_SetItem(counts, n, PyLong_FromSize_t(parts[n].done));
-        PyBuffer_Release(&parts[n].buffer);
-    }
-    return counts;
-}
-
-static PyObject *read_each(PyObject *module, PyObject *arguments) {
-    return move_each(arguments, "O!w*", read_parts);
-}
-
-static PyObject *write_each(PyObject *module, PyObject *arguments) {
-    return move_each(arguments, "O!y*", write_parts);
-}
-
 static PyObject *flush(Session *self, PyObject *nothing) {
     int error = drain(self);
     release_if_empty(&self->outgoing);
@@ -438,6 +370,8 @@ static PyObject *load_context(PyObject *module, PyObject *arguments) {
     return PyCapsule_New(context, "SSL_CTX", free_context);
 }
 
+#include "pieces.h"
+
 static PyMethodDef methods[] = {
     {"shake_hands", (PyCFunction)shake_hands, METH_NOARGS},
     {"peer_release", (PyCFunction)peer_release, METH_NOARGS},
@@ -453,8 +387,8 @@ static PyType_Spec session = {
     "splitledger.transport._session.Session", sizeof(Session), 0, Py_TPFLAGS_DEFAULT, slots};
 static PyMethodDef functions[] = {
     {"load_context", load_context, METH_VARARGS},
-    {"read_each", read_each, METH_VARARGS},
-    {"write_each", write_each, METH_VARARGS},
+    {"scatter", scatter, METH_VARARGS},
+    {"gather", gather, METH_VARARGS},
     {0},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_session", NULL, -1, functions};

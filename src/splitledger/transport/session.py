@@ -58,8 +58,9 @@ def compiled() -> Any:
         return importlib.import_module("splitledger.transport._session")
     except ImportError as error:
         log.warning(
-            "TLS will take twice the processor time, as its compiled part is missing (%s). Install "
-            "a C compiler and the headers of Python and OpenSSL 3, and then reinstall splitledger.",
+            "TLS will take twice the processor time, and each payload only one connection, as its "
+            "compiled part is missing (%s). Install a C compiler and the headers of Python and "
+            "OpenSSL 3, and then reinstall splitledger.",
             error,
         )
         return None
@@ -83,28 +84,6 @@ def sessions_with(
         for authority in authorities:
             context.load_verify_locations(authority)
     return lambda plain: SslSession(context, plain, is_server)
-
-
-def read_each(parts: Sequence[tuple[Session, memoryview]], for_ms: int) -> list[int]:
-    """Reads from several sessions, until each part is full or the time is up.
-
-    The compiled form waits for Python's lock only once. A step's 64 pieces would otherwise wait for
-    it for longer than they take to decrypt (journal/lanes.md).
-    """
-    if isinstance(parts[0][0], SslSession):
-        return [session.read_into(into, 0) for session, into in parts]
-    return list(compiled().read_each(tuple(parts), for_ms))
-
-
-def write_each(parts: Sequence[tuple[Session, Buffer]]) -> list[int]:
-    """Writes what it can without waiting. Parts of one session are adjacent, and stay in order."""
-    if not isinstance(parts[0][0], SslSession):
-        return list(compiled().write_each(tuple(parts)))
-    counts, behind = [], None
-    for session, data in parts:
-        counts.append(0 if session is behind else session.write(data, 0))
-        behind = session if counts[-1] < len(data) else None
-    return counts
 
 
 class SslSession:

@@ -8,7 +8,6 @@ node can use many cores. All failures are `OSError`s.
 import contextlib
 import socket
 import threading
-from collections.abc import Iterator, Sequence
 from typing import Literal
 
 from splitledger.errors import BadInputError
@@ -17,7 +16,6 @@ from splitledger.identity.credentials import Credentials, copied_to_memory
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.release import WIRE_LABEL
 from splitledger.threads import Threads
-from splitledger.transport import session as sessions
 from splitledger.transport.session import Session, Sessions, sessions_with
 from splitledger.transport.tuning import Tuning
 
@@ -110,42 +108,10 @@ class TlsSocket:
         """Returns whether the socket has taken all that was written."""
         return not self.is_pumping and self._session.flush()
 
-    def read_for(self, buffer: memoryview, for_ms: int) -> int:
-        """This and the next four are for whoever has the connection while `is_pumping` is set."""
-        with self._pump_lock:
-            return self._session.read_into(buffer, for_ms)
-
-    def write_for(self, data: Buffer, for_ms: int) -> int:
-        with self._pump_lock:
-            return self._session.write(data, for_ms)
-
-    def flush_for(self, for_ms: int) -> bool:
-        with self._pump_lock:
-            if not self._session.flush():
-                self._session.write(b"", for_ms)
-            return self._session.flush()
-
-    @staticmethod
-    def read_each(parts: Sequence[tuple["TlsSocket", memoryview]], for_ms: int) -> list[int]:
-        with TlsSocket._locked([connection for connection, _ in parts]):
-            return sessions.read_each([(each._session, into) for each, into in parts], for_ms)
-
-    @staticmethod
-    def write_each(parts: Sequence[tuple["TlsSocket", Buffer]]) -> list[int]:
-        with TlsSocket._locked([connection for connection, _ in parts]):
-            return sessions.write_each([(each._session, data) for each, data in parts])
-
-    @staticmethod
-    @contextlib.contextmanager
-    def _locked(connections: list["TlsSocket"]) -> Iterator[None]:
-        locks = {each._pump_lock: None for each in connections}
-        for lock in locks:
-            lock.acquire()
-        try:
-            yield
-        finally:
-            for lock in locks:
-                lock.release()
+    def lend(self, lock: threading.Lock) -> Session:
+        """Gives its session for good to whoever has this lock."""
+        self.is_pumping, self._pump_lock = True, lock
+        return self._session
 
     async def pump(self, direction: Direction, buffer: memoryview) -> int:
         """Like `read_into` or `write`, on a thread that waits for the socket for one turn."""
@@ -153,7 +119,12 @@ class TlsSocket:
             raise OSError("a large payload is on its way in the other direction")
         self.is_pumping = True
         try:
-            move = self.read_for if direction == "pump_in" else self.write_for
-            return await PUMPS.run(move, buffer, _TURN_MS)
+            return await PUMPS.run(self._pump, direction, buffer)
         finally:
             self.is_pumping = False
+
+    def _pump(self, direction: Direction, buffer: memoryview) -> int:
+        with self._pump_lock:
+            if direction == "pump_in":
+                return self._session.read_into(buffer, _TURN_MS)
+            return self._session.write(buffer, _TURN_MS)

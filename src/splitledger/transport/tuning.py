@@ -4,50 +4,36 @@ None of this needs a privilege.
 """
 
 import contextlib
-import math
 import socket
 import struct
 import time
 
 from splitledger.protocol.speeds import Look
-from splitledger.transport.routes import is_local
 
-_SO_MAX_PACING_RATE = 47  # from <asm-generic/socket.h>, as `socket` does not name it
 _TCP_NOTSENT_LOWAT = 25  # from <linux/tcp.h>, as not every Python names it
 _PACING_RATE = struct.Struct("104xQ")  # in `struct tcp_info`
 # Likewise: snd_mss, unacked, sacked, rtt, total_retrans, bytes_acked and min_rtt.
 _COUNTERS = struct.Struct("16xI4xII36xI28xI16xQ20xI")
-_WINDOW = struct.Struct("16xI4xI52xI")  # snd_mss, unacked and snd_cwnd
 _CONGESTION = socket.IPPROTO_TCP, socket.TCP_CONGESTION
 _WINDOW_BYTES = 4 << 20
 RENEW_BBR_S = 8.0  # it pauses after 10 s
 _NEAR_THE_PACE = 0.7  # as BBR goes at three quarters of the path's speed in one round trip of eight
 _FEW_BYTES = 1 << 10  # so little is keepalives, whose acknowledgements are delayed
-_NO_LIMIT_BYTES_S = 1 << 31
 
 
 class Tuning:
     def __init__(self, plain: socket.socket) -> None:
         self._plain = plain
-        self._bytes_s = self._backlog_bytes = self._arrived_bytes = self._lost_packets = 0
+        self._backlog_bytes = self._arrived_bytes = self._lost_packets = 0
         self._is_window_open = False
         self._renewed_s = time.monotonic()
         self.is_busy = False  # it had packets on their way at the last look
-        self._has_a_link = True
-        with contextlib.suppress(OSError):  # it is broken, as its first use will find
-            self._has_a_link = not is_local(plain)
 
     def limit_backlog(self, size_bytes: int) -> None:
         """Has the kernel take no more than this beyond what it has put on the wire."""
         if size_bytes != self._backlog_bytes and self._plain.family != socket.AF_UNIX:
             self._plain.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, size_bytes)
             self._backlog_bytes = size_bytes
-
-    def room_bytes(self) -> float:
-        """Returns how much it could put on the wire now, or else within half a round trip."""
-        facts = self._plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _WINDOW.size)
-        packet_bytes, unacked, window = _WINDOW.unpack(facts.ljust(_WINDOW.size, b"\0"))
-        return max(window - unacked, window // 2) * packet_bytes or math.inf
 
     def open_window(self) -> None:
         """Lets much come at once, or the sender would take a new connection for a slow link.
@@ -74,22 +60,7 @@ class Tuning:
         new_bytes = new_bytes if new_bytes > _FEW_BYTES else 0
         return Look(new_bytes, lost_bytes, (trip_us - least_us) / 1e6, least_us / 1e6)
 
-    def limit_rate(self, bytes_s: float, usual_bytes_s: float) -> None:
-        """Has the kernel space the packets of what is about to be sent.
-
-        `usual_bytes_s` is what the connection is to carry in the long run.
-        """
-        if not self._has_a_link:  # and so no queue to keep short
-            return
-        limit = int(bytes_s) if bytes_s < _NO_LIMIT_BYTES_S else 0
-        with contextlib.suppress(OSError):  # it is closed, or this kernel cannot
-            if limit != self._bytes_s:
-                self._plain.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, limit or -1)
-                self._bytes_s = limit
-            if time.monotonic() > self._renewed_s + RENEW_BBR_S:
-                self._spare_it_the_pause(usual_bytes_s)
-
-    def _spare_it_the_pause(self, bytes_s: float) -> None:
+    def spare_it_the_pause(self, bytes_s: float) -> None:
         """Starts BBR afresh, if that is this connection's algorithm and our pace is its limit.
 
         Every 10 s BBR sends next to nothing for 200 ms and a round trip, to empty the queue that it
@@ -97,14 +68,16 @@ class Tuning:
         fresh BBR keeps the window, and counts the 10 s anew. A connection that BBR holds well below
         our pace shares its path with others, and is left to pause (journal/stalls.md).
         """
-        algorithm = self._plain.getsockopt(*_CONGESTION, 16).rstrip(b"\0")
-        if algorithm != b"bbr":
-            self._renewed_s = time.monotonic()
+        if time.monotonic() < self._renewed_s + RENEW_BBR_S:
             return
-        facts = self._plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _PACING_RATE.size)
-        if _PACING_RATE.unpack(facts)[0] >= _NEAR_THE_PACE * bytes_s:
-            self._renewed_s = time.monotonic()
-            with socket.socket() as trial:  # raises if we would not be allowed to return to it
-                trial.setsockopt(*_CONGESTION, algorithm)
-            for each in b"reno", algorithm:
-                self._plain.setsockopt(*_CONGESTION, each)
+        with contextlib.suppress(OSError):  # it is closed, or this kernel cannot
+            algorithm = self._plain.getsockopt(*_CONGESTION, 16).rstrip(b"\0")
+            facts = self._plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _PACING_RATE.size)
+            is_at_our_pace = _PACING_RATE.unpack(facts)[0] >= _NEAR_THE_PACE * bytes_s
+            if algorithm != b"bbr" or is_at_our_pace:
+                self._renewed_s = time.monotonic()
+            if algorithm == b"bbr" and is_at_our_pace:
+                with socket.socket() as trial:  # raises if we would not be allowed to return to it
+                    trial.setsockopt(*_CONGESTION, algorithm)
+                for each in b"reno", algorithm:
+                    self._plain.setsockopt(*_CONGESTION, each)

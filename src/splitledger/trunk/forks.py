@@ -22,7 +22,6 @@ import logging
 import math
 import mmap
 import os
-import queue
 import select
 import signal
 import socket
@@ -55,7 +54,6 @@ from splitledger.protocol.models import (
     Cut,
     Gradients,
     Leaving,
-    Making,
     ModelError,
     NonFiniteError,
     RoundFacts,
@@ -520,32 +518,15 @@ class _ForkedPass:
         return self._finishing(feature_gradient, leaving)
 
     def _finishing(self, pulled: Buffer, leaving: Leaving | None = None) -> Call[Gradients]:
-        lent, worker, final = self._lent, self._worker, queue.SimpleQueue[int]()
-        order, last_bytes = Order("backward", tells_progress=bool(leaving)), 0
-
         def hear(made: Made) -> None:
-            nonlocal leaving
-            final.put(made.final_bytes)
-            if leaving:
-                leaving(lent.data[: made.size_bytes], _as_told(final, made.size_bytes))
-            leaving = None
+            assert leaving
+            leaving(lent.data[: made.size_bytes], made.final_bytes)
 
-        try:
-            answer, _ = yield from lent.room.asking(worker.fork, order, pulled, hear=hear)
-            last_bytes = answer.size_bytes
-        finally:
-            final.put(last_bytes)
+        lent, worker = self._lent, self._worker
+        order = Order("backward", tells_progress=bool(leaving))
+        answer, _ = yield from lent.room.asking(worker.fork, order, pulled, hear=hear)
         self.gradient_norm, gradient = answer.gradient_norm, worker.data[-answer.gradient_bytes :]
         return Gradients(lent.data[: answer.size_bytes], gradient, answer.gradient_digest)
-
-
-def _as_told(final: queue.SimpleQueue[int], size_bytes: int) -> Making:
-    """Waits for each word of how many bytes are final. A 0 says that the pass has failed."""
-    while final_bytes := final.get():
-        yield final_bytes
-        if final_bytes == size_bytes:
-            return
-    raise ModelError("the backward pass has failed")
 
 
 def _is_suspended(pid: int) -> bool:

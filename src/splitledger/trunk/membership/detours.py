@@ -61,6 +61,10 @@ class Detours:
     def learn(self, addresses: Mapping[str, str]) -> None:
         self._network.learn(addresses)
 
+    @property
+    def has_pools(self) -> bool:
+        return self._network.has_pools
+
     def outgoing(self) -> Outgoing:
         return self._network.outgoing()
 

@@ -19,7 +19,7 @@ from dataclasses import dataclass, field
 from splitledger.concurrency import Signal, now_s
 from splitledger.config.timing import LONGEST_ASK_S, MEMORY_WAIT_S, timing
 from splitledger.protocol.budget import Budget, Claim
-from splitledger.protocol.messages import ActivationGradient, Activations, Grant, Lag, Work
+from splitledger.protocol.messages import ActivationGradient, Activations, Lag, Work
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Channel, DeclinedError
 from splitledger.protocol.timetable import Situation, Timetable
@@ -47,7 +47,7 @@ class Granted:
 
     async def announced(self) -> Activations:
         """Sends the grant, and returns the message that precedes the activations."""
-        await self.channel.send(Grant(self.payloads.ticket))
+        await self.channel.send(self.payloads.grant)
         reach("trunk.granted")
         with self.hospitals_turn():
             return await self.channel.receive(Activations)

@@ -7,14 +7,14 @@ import asyncio
 import collections
 import contextlib
 import itertools
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from collections.abc import AsyncIterator, Callable, Iterator
+from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
 from splitledger.buffers import aligned_buffer
 from splitledger.concurrency import now_s, race, stop
-from splitledger.protocol.messages import ActivationGradient, Done, Failure, Lane
-from splitledger.protocol.models import Arriving, Leaving, Making
+from splitledger.protocol.messages import ActivationGradient, Done, Failure, Grant, Lane
+from splitledger.protocol.models import Arriving, Leaving
 from splitledger.protocol.pieces import MOST_LANES
 from splitledger.protocol.ports import (
     Channel,
@@ -73,9 +73,11 @@ class _Site:
 class Lanes:
     def __init__(self, network: Network) -> None:
         self._sites = collections.defaultdict[str, _Site](lambda: _Site(network))
-        self._tickets = itertools.count()
+        self._tickets, self._has_pools = itertools.count(), network.has_pools
 
     async def carry(self, channel: Channel, lane: Lane) -> None:
+        if not self._has_pools:
+            raise DeclinedError("forbidden")
         site = self._sites[channel.peer]
         await (site.up if lane.is_up else site.down).carry(channel, lane.pool)
         raise LinkError("a lane carries no further conversation")
@@ -86,7 +88,7 @@ class Lanes:
         site, ticket = self._sites[channel.peer], next(self._tickets) % MOST_NUMBER
         site.expected.add(ticket)
         try:
-            yield Payloads(site, channel, ticket)
+            yield Payloads(site, channel, ticket, Grant(ticket if self._has_pools else None))
         finally:
             site.expected.discard(ticket)
 
@@ -97,13 +99,15 @@ class Payloads:
 
     _site: _Site
     _channel: Channel
-    ticket: int
+    _ticket: int
+    grant: Grant
     rank: float = 0.0  # of its download, where the lowest has the link first
     received_bytes: int = 0
     sent_bytes: int = 0
     upload_s: float = 0.0
     _down: Outgoing | None = None
     _leaving: asyncio.Task[None] | None = None
+    _final: asyncio.Queue[int] = field(default_factory=asyncio.Queue)  # bytes of the gradient
 
     async def receive(
         self,
@@ -118,10 +122,10 @@ class Payloads:
             if pool is None:
                 await channel.receive_payload(size_bytes, into=activations)
             else:
-                receiving = self._site.up.named(pool).receive(self.ticket, activations, arriving)
+                receiving = self._site.up.named(pool).receive(self._ticket, activations, arriving)
                 await race(receiving, self._until_over())
         finally:
-            self._site.expected.discard(self.ticket)
+            self._site.expected.discard(self._ticket)
         self.received_bytes, self.upload_s = size_bytes, now_s() - began_s
         return activations
 
@@ -132,12 +136,12 @@ class Payloads:
     @property
     def leaving(self) -> Leaving | None:
         """Begins the gradient while it is still being made, and before `send` has its message."""
-        return self._begin if self._down else None
+        return self._let_leave if self._down else None
 
     async def send(self, said: ActivationGradient, gradient: memoryview) -> None:
+        if self._down and gradient:
+            self._let_leave(gradient, len(gradient))
         await self._channel.send(said, b"" if self._down else gradient)
-        if self._down and gradient and not self._leaving:
-            self._begin(gradient)
         if self._leaving:
             await self._leaving
         self.sent_bytes = len(gradient)
@@ -148,10 +152,19 @@ class Payloads:
             leaving, self._leaving = self._leaving, None  # whose error may refer to that memory
             await stop(leaving)
 
-    def _begin(self, gradient: memoryview, making: Making | None = None) -> None:
+    def _let_leave(self, gradient: memoryview, final_bytes: int) -> None:
         assert self._down
-        sending = self._down.send(self.ticket, gradient, making, self.rank)
-        self._leaving = asyncio.create_task(sending)
+        self._final.put_nowait(final_bytes)
+        if not self._leaving:
+            sending = self._down.send(
+                self._ticket, gradient, self.rank, self._cleared(len(gradient))
+            )
+            self._leaving = asyncio.create_task(sending)
+
+    async def _cleared(self, size_bytes: int) -> AsyncIterator[int]:
+        final_bytes = 0
+        while final_bytes < size_bytes:
+            yield (final_bytes := await self._final.get())
 
     async def _until_over(self) -> None:
         """Nothing else may come before the features, and a `Failure` raises."""
