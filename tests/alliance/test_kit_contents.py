@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from splitledger.cli.results import _writing
+from splitledger.cli.results.shared import writing
 from splitledger.cluster.launcher import _set_up
 from splitledger.cluster.processes import node_command
 from splitledger.config.files import write_toml
@@ -161,7 +161,7 @@ def test_all_that_a_command_writes_is_on_the_disk(
 
 def test_an_exported_file_is_on_the_disk(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     syncs = Syncs(monkeypatch)
-    with _writing(tmp_path / "model.pt2", "wb") as file:
+    with writing(tmp_path / "model.pt2", "wb") as file:
         file.write(b"weights")
     assert not syncs.lost_in(tmp_path / "model.pt2")
 

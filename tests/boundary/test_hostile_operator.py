@@ -194,6 +194,7 @@ def test_a_hospital_is_told_which_files_a_digest_covers(new_kit: Path, tmp_path:
         "leakage KIT/job.toml",
         "leakage KIT",
         "baseline KIT/job.toml --pooled",
+        "baseline KIT --local",
         "cuts KIT/job.toml",
         "held-out KIT/job.toml",
         "run KIT/job.toml --dir KIT/../run",

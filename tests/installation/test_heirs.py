@@ -9,7 +9,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from splitledger.cli import results
+from splitledger.cli.results.studies import held_out
 from splitledger.concurrency import Waits, now_s, race
 from splitledger.config.folder import OPERATOR
 from splitledger.config.job import Data
@@ -279,7 +279,7 @@ def test_nor_are_its_held_out_studies_listed(lonely: Lonelies, has_trained: bool
         mock.patch("splitledger.learning.numerics.pin"),
         refusal if has_trained else contextlib.nullcontext(),
     ):
-        results.held_out(asyncio.run(offered()), None)
+        held_out(asyncio.run(offered()), None)
 
 
 def test_nor_are_those_of_a_job_whose_own_record_is_lost(lonely: Lonelies) -> None:

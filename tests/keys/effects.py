@@ -12,7 +12,7 @@ from unittest import mock
 import numpy as np
 
 from benchmarks.staleness import Simulation, Timing
-from splitledger.cli import audit
+from splitledger.cli.results.comparing import baseline as train_baseline
 from splitledger.cluster.drill import Drill
 from splitledger.cluster.from_snapshot import inherited_files
 from splitledger.cluster.links import Links
@@ -47,14 +47,14 @@ def weights(path: Path) -> object:
 
 def baseline(path: Path, alone: str | None = None) -> object:
     with contextlib.redirect_stdout(io.StringIO()) as printed:
-        audit.baseline(path, pooled=not alone, alone=alone, as_json=True)
+        train_baseline(path, pooled=not alone, alone=alone, as_json=True)
     return json.loads(printed.getvalue())
 
 
 def acceptance(path: Path) -> None:
     """Does all that `baseline` does before it trains."""
     with (
-        mock.patch("splitledger.audit.baseline.open_studies", side_effect=InterruptedError),
+        mock.patch("splitledger.results.baselines._opened", side_effect=InterruptedError),
         contextlib.suppress(InterruptedError),
     ):
         baseline(path)

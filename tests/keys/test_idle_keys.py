@@ -7,7 +7,7 @@ from unittest import mock
 import pytest
 
 import splitledger
-from splitledger.cli import results
+from splitledger.cli.results import exporting
 from splitledger.cluster.preparation import prepared
 from splitledger.config.files import write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
@@ -90,7 +90,7 @@ def test_a_node_refuses_what_the_operator_could_not_try(home) -> None:
 def test_fit_refuses(home) -> None:
     job_file = write_keys(home / "idle.toml", FOLDER | options(own=PARTS) | rates(0.1, "trunk"))
     with pytest.raises(BadInputError, match=SAID):
-        results.fit(job_file, str(home / "site"))
+        exporting.fit(job_file, str(home / "site"))
 
 
 def test_a_run_that_an_earlier_release_began_resumes_with_its_idle_keys(home, tmp_path) -> None:

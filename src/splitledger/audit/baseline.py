@@ -9,7 +9,7 @@ leaves out, which are the price of splitting, and so a part of what the comparis
 """
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator, Mapping
 from concurrent.futures import Executor, ThreadPoolExecutor
 from itertools import repeat
 from typing import Any, NamedTuple
@@ -21,7 +21,6 @@ from splitledger.audit.models import as_in_a_snapshot, evaluate, train_step
 from splitledger.config.job import Job, Privacy
 from splitledger.config.names import as_choices
 from splitledger.data.opening import open_studies
-from splitledger.data.sides import Past
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning.best_epoch import ScoredEpoch, best_epoch
 from splitledger.learning.hospital import BottomAndHead
@@ -42,7 +41,6 @@ class Inherited(NamedTuple):
     trunk: bytes | None = None
     own_part: bytes | None = None  # one hospital's bottom and head
     secret: bytes | None = None  # that hospital's, from which its bottom's constants are drawn
-    past_of: Callable[[str], Past | None] = lambda _: None  # which decides what a site holds out
 
 
 _NOTHING = Inherited()
@@ -53,13 +51,18 @@ def baseline(job: Job, alone: str | None = None) -> dict[str, Any]:
     return summarise(train_baseline(job, alone).scores)
 
 
-def train_baseline(job: Job, alone: str | None, inherited: Inherited = _NOTHING) -> ScoredEpoch:
+def train_baseline(
+    job: Job,
+    alone: str | None,
+    inherited: Inherited = _NOTHING,
+    opened: Mapping[str, Studies] | None = None,  # by default, as a new run would divide them
+) -> ScoredEpoch:
     """Returns the model of the last epoch, or of the best if the job keeps that."""
     check_hospital(job, alone, "--alone")
     names = [alone] if alone else job.hospitals
-    sites = {name: open_studies(job, name, inherited.past_of(name)) for name in names}
+    sites = {name: opened[name] if opened else open_studies(job, name) for name in names}
     sizes = [sites[name].training_count or job.studies_of(name) for name in names]
-    central = _for_a_pool(_unsplit(job, alone), sum(sizes))
+    central = _for_a_pool(unsplit_job(job, alone), sum(sizes))
     trunk, secret = (
         Trunk(central, inherited.trunk),
         inherited.secret or mock_secret(job, "baseline"),
@@ -90,7 +93,7 @@ def train_baseline(job: Job, alone: str | None, inherited: Inherited = _NOTHING)
 
 def unapplied(job: Job, alone: str | None) -> list[str]:
     """Says which of the job's keys a baseline leaves out, although they change what is learned."""
-    unsplit, said = _unsplit(job, alone), []
+    unsplit, said = unsplit_job(job, alone), []
     if job.network.one_model != unsplit.network.one_model:
         said.append("`network.one_model` is not applied: the baseline trains the bottom too.")
     if job.network.cut_kib != unsplit.network.cut_kib:
@@ -138,7 +141,7 @@ def central_job(job: Job, studies: int) -> Job:
     )
 
 
-def _unsplit(job: Job, alone: str | None) -> Job:
+def unsplit_job(job: Job, alone: str | None) -> Job:
     """Leaves out what only splitting asks for: a frozen, public bottom, and a smaller cut.
 
     Pooled studies have left their hospitals, so they keep the job's noise. One that trains alone

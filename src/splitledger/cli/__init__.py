@@ -33,6 +33,7 @@ _NODE_COMMANDS = {"serve", "start", "hospital", "trunk", "ledger"}
 # These may listen to strangers, and so keep their random hashes.
 _WITHOUT_STUDIES = {"serve", "start", "trunk", "ledger", "console"}
 _SHORT_COMMANDS = {"verify", "evaluate", "predict", "export", "held-out", "describe", "status"}
+_SHORT_COMMANDS |= {"compare", "combine"}
 _FAILING_DISK = (errno.ENOSPC, errno.EDQUOT, errno.EIO)
 
 

@@ -1,4 +1,4 @@
-"""The commands that look into a run's folder, and the baselines that a run is measured against."""
+"""The commands that look into a run's folder."""
 
 import contextlib
 import json
@@ -7,21 +7,15 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import typer
 
-from splitledger.cli.arguments import AsJson, JobFile, prints_aside
+from splitledger.cli.arguments import AsJson, prints_aside
 from splitledger.cli.checks import checking, conclude
 from splitledger.config.folder import OPERATOR, RunFolder
-from splitledger.config.idle_keys import refuse_idle_keys
-from splitledger.config.job import Job
-from splitledger.errors import BadInputError
 from splitledger.learning import numerics
 from splitledger.monitoring import escaping
-
-if TYPE_CHECKING:
-    from splitledger.audit.baseline import Inherited
 
 app = typer.Typer()
 Folder = Annotated[Path, typer.Argument(help="The run's folder, or a kit.", metavar="DIR")]
@@ -129,69 +123,6 @@ def replay(
         verdict = _verdict(result.differences, result.unchecked, same)
         print(f"{verdict}: {result.steps} steps recomputed in {time.monotonic() - began_s:.1f} s")
     conclude(bool(result.differences), bool(result.unchecked))
-
-
-@app.command(rich_help_panel=_PANEL)
-def baseline(
-    job_file: JobFile,
-    pooled: Annotated[
-        bool, typer.Option("--pooled", help="Train on the studies of all hospitals.")
-    ] = False,
-    alone: Annotated[
-        str | None, typer.Option(help="Train on only this hospital's studies.")
-    ] = None,
-    as_json: AsJson = False,
-) -> None:
-    """Train the unsplit network in one process with the job's settings, to compare a run with."""
-    from splitledger.learning.network.approval import load_approved_job
-
-    job = load_approved_job(job_file)
-    if pooled == (alone is not None):
-        raise BadInputError("Give either `--pooled` or `--alone HOSPITAL`.")
-    numerics.pin()
-    from splitledger.audit.baseline import check_hospital, train_baseline, unapplied
-    from splitledger.learning.network.building import network_of
-    from splitledger.learning.network.traits import traits_of
-    from splitledger.learning.scores import describe, summarise
-
-    check_hospital(job, alone, "--alone")
-    with prints_aside():
-        refuse_idle_keys(job, job_file, traits_of(job))
-        _list("note", unapplied(job, alone))
-        epoch = train_baseline(job, alone, _inherited(job, job_file, alone))
-        summary, metric = summarise(epoch.scores), network_of(job).task.metric
-        if job.training.keeps_best:
-            print(f"The best epoch was {epoch.number}, of at most {job.epochs}.")
-    if as_json:
-        print(json.dumps({metric.lower(): summary}))
-        return
-    width = max([13, *map(len, summary["hospitals"])])
-    for name, score in summary["hospitals"].items():
-        print(f"{name:<{width}} {metric} {score:.3f}")
-    print(*describe(metric, summary), sep="\n")
-
-
-def _inherited(job: Job, job_file: Path, alone: str | None) -> "Inherited":
-    """A pool has one bottom and head, so it takes those of the largest hospital that has any."""
-    from splitledger.audit.baseline import Inherited
-    from splitledger.cluster.from_snapshot import inherited_files
-    from splitledger.data.opening import inherited_sides
-    from splitledger.identity.credentials import Credentials
-    from splitledger.results.records import first_past
-
-    if job.start is None:
-        return Inherited()
-    files = inherited_files(job, job_file, unwritten := RunFolder(Path()))
-    nodes = {name: Credentials(unwritten.credentials(name)) for name in job.nodes}
-    names = [alone] if alone else sorted(job.hospitals, key=job.studies_of, reverse=True)
-    heir = next((name for name in names if nodes[name].start in files), names[0])
-    own_part, secret = files.get(nodes[heir].start), files.get(nodes[heir].secret_file)
-    if own_part and len(names) > 1:
-        _list("note", [f"the bottom and the head start from those of {heir}."])
-    sides = inherited_sides(job) if job.data.findings else {}
-    pasts = {name: first_past(job, name, sides) for name in job.hospitals if sides}
-    trunk = files[nodes[job.servers[0]].start]
-    return Inherited(trunk, own_part, secret and bytes.fromhex(secret.decode()), pasts.get)
 
 
 @contextlib.contextmanager

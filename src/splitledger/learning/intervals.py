@@ -30,8 +30,8 @@ from splitledger.protocol.models import Measure
 
 RESAMPLES = 1000
 _Z = 1.96
-_FEWEST_TO_VARY = 3  # patients, whose resamples say anything of a mean's spread
-_LEAST_MEASURABLE = 0.9  # of the resamples. With less, the figure rests on one or two patients.
+FEWEST_TO_VARY = 3  # patients, whose resamples say anything of a mean's spread
+LEAST_MEASURABLE = 0.9  # of the resamples. With less, the figure rests on one or two patients.
 
 Measuring = Callable[[Indices], Mapping[str, Measure]]  # of the studies with these numbers
 
@@ -61,14 +61,14 @@ def estimate(
     )
     drawn = collections.defaultdict[tuple[str, str], list[float]](list)
     infinite = collections.defaultdict[tuple[str, str], list[float]](list)
-    for rows in _resamples(groups, resamples):
+    for rows in resampled(groups, resamples):
         for place, value in _measured(key, measuring(rows), lambda e: not math.isnan(e)).items():
             (drawn if math.isfinite(value) else infinite)[place].append(value)
 
     def with_interval(finding: str, name: str, value: float | None) -> Estimate:
         if value is None or not math.isfinite(value):
             return Estimate(None)
-        if len(values := drawn[finding, name]) < _LEAST_MEASURABLE * resamples:
+        if len(values := drawn[finding, name]) < LEAST_MEASURABLE * resamples:
             return Estimate(value)
         beyond = infinite[finding, name]  # as a ratio is whose denominator was not drawn
         if (unbounded := 100 * max(map(beyond.count, (-math.inf, math.inf))) / resamples) > 2.5:
@@ -78,14 +78,14 @@ def estimate(
         if figure.is_share:
             return Estimate(value, *_wilson(value, float(np.var(values)), fewest))
         if figure.scale == "linear":
-            half = _students_t(fewest) * float(np.std(values))
+            half = students_t(fewest) * float(np.std(values))
             return Estimate(value, value - half, value + half)
         if figure.scale == "log":
             if min(value, *values) <= 0:
                 return Estimate(value)
-            factor = math.exp(_students_t(fewest) * np.log(values).std())
+            factor = math.exp(students_t(fewest) * np.log(values).std())
             return Estimate(value, value / factor, value * factor)
-        if fewest < _FEWEST_TO_VARY and not figure.in_full:
+        if fewest < FEWEST_TO_VARY and not figure.in_full:
             return Estimate(value)
         tail = 2.5 if figure.in_full else _tail_percent(fewest)  # a threshold is not a mean
         if unbounded > tail:
@@ -99,7 +99,7 @@ def estimate(
             ends += _studentised(value, np.array(values), own, theirs, tail)
         return Estimate(value, max(figure.lowest, min(ends)), max(ends))
 
-    patients, results = _Patients(key, measuring, groups, whole), {}
+    patients, results = Patients(key, measuring, groups, whole), {}
     for finding, measure in whole.items():
         values = {key: measure.value, **measure.others}
         figures = {name: with_interval(finding, name, value) for name, value in values.items()}
@@ -118,8 +118,9 @@ def method_of(figure: Figure) -> str:
     return "Percentiles of the resamples" + ("" if figure.in_full else ", widened for few patients")
 
 
-def _resamples(groups: Indices, count: int) -> Iterator[Indices]:
-    chance, patients = np.random.default_rng(0), groups.max() + 1
+def resampled(groups: Indices, count: int, seed: int = 0) -> Iterator[Indices]:
+    """Yields the studies of as many patients as there are, drawn with replacement."""
+    chance, patients = np.random.default_rng(seed), groups.max() + 1
     for _ in range(count):
         times = np.bincount(chance.integers(patients, size=patients), minlength=patients)
         yield np.repeat(np.arange(len(groups)), times[groups])
@@ -151,7 +152,7 @@ def _studentised(
     return [*map(float, np.percentile(value - spread * errors, [tail_percent, 100 - tail_percent]))]
 
 
-class _Patients:
+class Patients:
     """Finds out whom each count and figure rests on, by measuring every patient alone."""
 
     def __init__(
@@ -206,7 +207,7 @@ def _wilson(share: float, variance: float, fewest_patients: int) -> tuple[float,
     is_telling = spread > 1e-12 and variance > 1e-12
     trials = spread / variance if is_telling else patients
     trials = (patients + 1) / (patients / trials + 1 / patients)
-    pull = _students_t(patients) ** 2 / trials
+    pull = students_t(patients) ** 2 / trials
     middle, half = share + pull / 2, math.sqrt(pull * max(0, spread) + pull**2 / 4)
     low, high = (middle - half) / (1 + pull), (middle + half) / (1 + pull)
     return max(0, min(low, share)), min(1, max(high, share))  # which rounding could undo
@@ -214,9 +215,9 @@ def _wilson(share: float, variance: float, fewest_patients: int) -> tuple[float,
 
 def _tail_percent(patients: int) -> float:
     """Resamples of few patients vary too little, so less is cut off at each end (Hesterberg)."""
-    widened = _students_t(patients) * math.sqrt(patients / max(1, patients - 1))
+    widened = students_t(patients) * math.sqrt(patients / max(1, patients - 1))
     return 100 * statistics.NormalDist().cdf(-max(_Z, widened))
 
 
-def _students_t(patients: int) -> float:
+def students_t(patients: float) -> float:
     return _Z + (_Z**3 + _Z) / (4 * max(1, patients - 1))  # to within 2%, from 10 patients

@@ -20,7 +20,7 @@ A run with arithmetic 1 has no record, and all its outputs are shown, as they al
 
 import functools
 import itertools
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Protocol
 
 import numpy as np
@@ -181,9 +181,13 @@ class Untrained:
             if self.is_wholly or name in self.findings or cell != cell
         }
 
+    def withheld(self, measured: Collection[str]) -> Collection[str]:
+        """Returns the findings that are not predicted, which may be all that are `measured`."""
+        return measured if self.is_wholly else self.findings if self._withheld.any() else ()
+
     def measured(self, measures: Mapping[str, Measure]) -> dict[str, Measure]:
         """Takes the values out of the measures of whatever is not predicted."""
-        withheld = measures if self.is_wholly else self.findings if self._withheld.any() else ()
+        withheld = self.withheld(measures)
         return {
             name: Measure(None, each.counts, dict.fromkeys(each.others))
             if name in withheld

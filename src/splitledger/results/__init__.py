@@ -7,6 +7,7 @@ Both start from a `TrainedModel` (`model.py`), which reaches the trunk in one of
 `as_predicted.py` compares an export with `predict`.
 An export says what it is (`about.py`), may be ONNX (`as_onnx.py`), and is used by `exported.py`.
 `evaluation/` measures a model on a labelled folder, or on its hospital's held-out studies.
+`baselines.py` keeps what a run is measured against, and `comparison/` measures the difference.
 `held_out.py` lists those studies, and `records.py` makes sure that no record of them is lost.
 `fit.py` makes a bottom and a head for a hospital that has only the trunk.
 """

@@ -3,6 +3,7 @@
 A hospital's kit gives that hospital's evaluation. If its policy allows, it puts the shareable part
 in the log, and is then told the others' in return. A run's folder gives every hospital's, and there
 the table is made of those that would share. An operator's kit gives only the table, from the log.
+A baseline's folder gives every hospital's, and shares nothing.
 
 The log has one evaluation for each hospital and snapshot, which is that of the validation studies.
 So the figures of the test split stay in the folder.
@@ -10,7 +11,7 @@ So the figures of the test split stay in the folder.
 
 import contextlib
 import logging
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import AsyncGenerator, Callable, Container, Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -18,7 +19,7 @@ from typing import Any
 import msgspec
 
 from splitledger.audit.findings import Findings
-from splitledger.audit.log import read_facts
+from splitledger.audit.log import Log, read_facts
 from splitledger.audit.sources.servers import TrunkServers
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
@@ -35,12 +36,18 @@ from splitledger.learning.network.building import network_of
 from splitledger.protocol.entries import MOST_FINDINGS, Evaluation
 from splitledger.protocol.signatures import Signer
 from splitledger.results import places
+from splitledger.results.baselines import KeptBaseline
 from splitledger.results.evaluation import alliance, files, page, site, tables
 from splitledger.results.evaluation.files import Out
-from splitledger.results.model import open_model
+from splitledger.results.model import TrainedModel, open_model
 from splitledger.results.rechecking import rechecked
 from splitledger.results.trunks import OverTheWire, choose_in
 from splitledger.storage.files import read_line, with_checksum
+
+HAS_DECLINED = (
+    "This hospital has declined the job, so it sends no study to the trunk. Ask the operator for "
+    "the trunk, give that to `export --trunk`, and evaluate the exported model."
+)
 
 
 @dataclass
@@ -59,43 +66,83 @@ async def of_hospitals(
     is_once: bool = False,
     split: Split = "val",
 ) -> Outcome:
-    from_disks = places.has_stopped(folder)
-    log = read_facts(folder) if places.has_several_nodes(folder) else None
-    names = [name]
-    if log and name is None:
-        number, snapshot = choose_in(log, number)
-        here = [*log.remaining(log.job.hospitals)]
-        if not folder.is_on_one_machine:  # only some of the kits may have been gathered
-            here = [each for each in here if folder.state(each).exists()]
-        names = [each for each in here if each in snapshot.parts] or names
     sites: list[site.Evaluated] = []
     shared: dict[str, Evaluation] = {}
-    for config in [places.hospital_in(folder.root, each) for each in names]:
-        tell(f"evaluating {config.name}")
-        async with open_model(folder, config, number, from_disks, log) as model:
+    is_a_kit = not places.has_several_nodes(folder)
+    async with contextlib.aclosing(models_in(folder, [name] if name else [], number)) as models:
+        async for model in models:
+            tell(f"evaluating {(config := model.config).name}")
             if is_once and isinstance(model.trunk, OverTheWire) and model.trunk.may_change_best:
                 raise PendingError("The best epoch is not known yet.")
-            is_silent = not log and has_declined(config)
-            if is_silent and split == "test":
-                raise BadInputError(
-                    "This hospital has declined the job, so it sends no study to the trunk. Ask "
-                    "the operator for the trunk, give that to `export --trunk`, and evaluate the "
-                    "exported model."
-                )
-            if is_silent and model.chosen.snapshot.final and (noted := _as_scored(config)):
-                return noted
-            evaluated = await site.evaluate(await rechecked(model), specificities, split)
-            sites.append(site.for_own_eyes(evaluated, specificities))
-            own, others = await _share(evaluated, is_once)
+            if is_a_kit and has_declined(config):
+                if split == "test":
+                    raise BadInputError(HAS_DECLINED)
+                if model.chosen.snapshot.final and (noted := _as_scored(config)):
+                    return noted
+            predicted = await site.predicted(await rechecked(model), split)
+            evaluated, shown = site.measured(predicted, specificities), site.for_own_eyes(predicted)
+            sites.append(evaluated if shown is predicted else site.measured(shown, specificities))
+            own, others = await _share(model, evaluated, is_once)
             shared |= {config.name: own} if own else {}
-    everyone = [*shared.values(), *([] if log else others)]
-    table = _table(model.job, model.findings, everyone)
+    everyone = [*shared.values(), *(others if is_a_kit else [])]
+    return _outcome(sites, _table(model.job, model.findings, everyone), shared, out, tell)
+
+
+def of_a_baseline(
+    baseline: KeptBaseline,
+    name: str | None,
+    specificities: Sequence[float],
+    out: Out,
+    tell: Callable[[str], None],
+    split: Split,
+) -> Outcome:
+    sites = []
+    for each in baseline.hospitals_for(name):
+        tell(f"evaluating {each}")
+        sites.append(site.measured(site.of_a_baseline(baseline, each, split), specificities))
+    return _outcome(sites, None, (), out, tell)
+
+
+def hospitals_in(folder: RunFolder, number: int | None) -> tuple[list[str], int | None, Log | None]:
+    """Returns those that have a model here, the snapshot if it can be known yet, and the log."""
+    if not places.has_several_nodes(folder):
+        return [places.hospital_in(folder.root, None).name], number, None
+    number, snapshot = choose_in(log := read_facts(folder), number)
+    here = [*log.remaining(log.job.hospitals)]
+    if not folder.is_on_one_machine:  # only some of the kits may have been gathered
+        here = [each for each in here if folder.state(each).exists()]
+    names = [each for each in here if each in snapshot.parts]
+    return names or [places.hospital_in(folder.root, None).name], number, log
+
+
+async def models_in(
+    folder: RunFolder, names: list[str], number: int | None
+) -> AsyncGenerator[TrainedModel]:
+    """Yields these hospitals' models, or else everyone's, in turn. Only the latest is open."""
+    from_disks = places.has_stopped(folder)
+    if names:
+        log = read_facts(folder) if places.has_several_nodes(folder) else None
+        number = choose_in(log, number).number if log else number
+    else:
+        names, number, log = hospitals_in(folder, number)
+    for config in [places.hospital_in(folder.root, each) for each in names]:
+        async with open_model(folder, config, number, from_disks, log) as model:
+            yield model
+
+
+def _outcome(
+    sites: list[site.Evaluated],
+    table: tables.Table | None,
+    shared: Container[str],
+    out: Out,
+    tell: Callable[[str], None],
+) -> Outcome:
     written: dict[Path, Iterable[Iterable[object]]] = {_of_all(out): table} if table else {}
     written |= {_of_one(each, out): files.with_heading([*each.predictions()]) for each in sites}
     out.write_tables(written)
     outcome = Outcome()
     for each in sites:
-        tell(f"drawing {(name := each.model.config.name)}'s page")
+        tell(f"drawing {(name := each.hospital)}'s page")
         outcome.figures[name] = tables.as_json(each.results)
         outcome.lines += _written(each, table if name in shared else None, out)
     outcome.lines += _spoken(table, out) if table else []
@@ -136,10 +183,10 @@ def of_the_alliance(operator: NodeConfig, number: int | None, out: Out) -> Outco
 
 
 async def _share(
-    evaluated: site.Evaluated, is_once: bool
+    model: TrainedModel, evaluated: site.Evaluated, is_once: bool
 ) -> tuple[Evaluation | None, list[Evaluation]]:
     """Returns what it shares, if anything, and what it is told of the other hospitals."""
-    model, name = evaluated.model, evaluated.model.config.name
+    name = evaluated.hospital
     if not (policy := model.config.policy or Policy()).share_evaluation:
         return None, []
     results = dict([*evaluated.results.items()][:MOST_FINDINGS])
@@ -179,7 +226,7 @@ def _of_all(out: Out) -> Path:
 
 
 def _of_one(evaluated: site.Evaluated, out: Out) -> Path:
-    return out.folder / f"{evaluated.model.config.name}.csv"
+    return out.folder / f"{evaluated.hospital}.csv"
 
 
 def _spoken(table: tables.Table, out: Out) -> list[str]:
@@ -190,11 +237,10 @@ def _spoken(table: tables.Table, out: Out) -> list[str]:
 def _written(evaluated: site.Evaluated, table: tables.Table | None, out: Out) -> list[str]:
     """Writes one hospital's page, and returns what to say of it."""
     model, results, count = evaluated.model, evaluated.results, len(evaluated.identities)
-    name, (number, snapshot) = model.config.name, model.chosen
     its_page = (predictions := _of_one(evaluated, out)).with_suffix(".html")
-    files.write(its_page, page.page(evaluated, table))
+    files.write(its_page, page.page(evaluated, table).encode())
     return [
-        f"{name}, snapshot {number}, after {snapshot.steps:,} steps: "
+        f"{evaluated.hospital}, {evaluated.made_by}: "
         f"{count:,} {evaluated.studies_in_words} of {evaluated.patients:,} patients.",
         *(f"Warning: {words}" for words in page.warnings_of(evaluated)),
         *tables.aligned(tables.at_a_glance(model.network.task, results)),

@@ -26,19 +26,19 @@ class Out(NamedTuple):
         for path, text in texts.items() if self.is_named else ():
             _require_free(path, text)
         for path, text in texts.items():
-            write(path, text)
+            write(path, text.encode())
 
 
 def with_heading(rows: list[dict[str, object]]) -> list[Iterable[object]]:
     return [rows[0], *(row.values() for row in rows)]
 
 
-def write(path: Path, text: str) -> None:
+def write(path: Path, content: bytes) -> None:
     try:
         for folder in (path.parent.parent, path.parent):
             if not folder.is_dir():
                 make_folder(folder).chmod(0o700)
-        write_durably(path, text.encode())
+        write_durably(path, content)
         path.chmod(0o600)
     except OSError as error:
         raise _unusable(path, error) from None

@@ -18,13 +18,13 @@ from splitledger.learning.tasks.showing import Plot
 from splitledger.learning.tasks.task import Task
 from splitledger.protocol.entries import ROUNDED_TO
 from splitledger.results.evaluation import tables
-from splitledger.results.evaluation.site import Evaluated
+from splitledger.results.evaluation.site import Evaluated, Predicted
 
 _INK, _GUIDE = "#0b5394", "#8792a1"
 _POLICY = "default-src 'none'; style-src 'unsafe-inline'; img-src data:"
 _METHOD = (
-    "The hospital's own first and last layers, around the alliance's trunk, predicted each of its "
-    "held-out studies. None of those studies was used in training. Figures count each study once, "
+    "The model predicted each of the hospital's held-out studies. None of those studies was used "
+    "in training. Figures count each study once, "
     f"and leave out unknown labels. Intervals come from {RESAMPLES:,} resamples of whole patients. "
     "The intervals show the uncertainty that comes from which patients were held out. They do not "
     "show how much another training run, another hospital or wrong labels would change the result."
@@ -37,7 +37,7 @@ ALLIANCE_MEANS = (
 
 def page(site: Evaluated, alliance: tables.Table | None) -> str:
     style = resources.files(__package__).joinpath("page.css").read_text(encoding="utf-8")
-    title = escape(f"Evaluation at {site.model.config.name}")
+    title = escape(f"Evaluation at {site.hospital}")
     return (
         '<!doctype html>\n<html lang="en-GB">\n<meta charset="utf-8">\n'
         f'<meta http-equiv="Content-Security-Policy" content="{_POLICY}">\n'
@@ -46,13 +46,13 @@ def page(site: Evaluated, alliance: tables.Table | None) -> str:
     ) + "\n".join(_body(site, alliance))
 
 
-def warnings_of(site: Evaluated) -> Iterator[str]:
-    job, snapshot = site.model.job, site.model.chosen.snapshot
+def warnings_of(site: Predicted) -> Iterator[str]:
+    job = site.model.job
     if untrained := site.model.untrained.warning():
         yield untrained
-    if snapshot.is_best and site.split != "test":
+    if site.best_epoch and site.split != "test":
         yield (
-            f"This is epoch {snapshot.epochs}, which was chosen for its score on the hospitals' "
+            f"This is epoch {site.best_epoch}, which was chosen for its score on the hospitals' "
             "held-out studies. So the figures are slightly optimistic. Confirm them on new "
             "studies, as `--split test` does."
         )
@@ -67,12 +67,12 @@ def warnings_of(site: Evaluated) -> Iterator[str]:
 
 def _body(site: Evaluated, alliance: tables.Table | None) -> Iterator[str]:
     model, results, (predictions, labels, _) = site.model, site.results, site.held_out
-    task, (number, snapshot) = model.network.task, model.chosen
+    task, run = model.network.task, model.origin.get("run")
     yield _paragraph(
         f"{_so_many(len(site.identities), site.studies_in_words)} of "
         f"{_so_many(site.patients, 'patients')}. Network "
-        f"{model.job.network.build}, snapshot {number} of run {model.config.run}, after "
-        f"{snapshot.steps:,} steps. This page has exact counts: keep it in the hospital.",
+        f"{model.job.network.build}, {f'run {run}, ' if run else ''}{site.made_by}. "
+        "This page has exact counts: keep it in the hospital.",
         "quiet",
     )
     yield from (_paragraph(words, "warning") for words in warnings_of(site))

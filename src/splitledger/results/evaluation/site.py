@@ -1,36 +1,41 @@
-"""One hospital's held-out studies, predicted by a snapshot and measured with intervals.
+"""One hospital's held-out studies, predicted by a model and measured with intervals.
 
 Their activations meet the trunk as they do when the hospital scores itself, so the metric is the
 one in its records. Nothing else leaves: the predictions and the labels are joined here.
 """
 
+import dataclasses
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 
-from splitledger.audit.models import open_as_trained
+from splitledger.audit.models import held_out_results, open_as_trained
 from splitledger.config.scans import Split
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead, HeldOut
 from splitledger.learning.intervals import Result, estimate
 from splitledger.learning.studies import Floats, Identity, Indices
+from splitledger.learning.trunk import Trunk
 from splitledger.protocol.models import Measure, NonFiniteError
+from splitledger.results.baselines import KeptBaseline
 from splitledger.results.exported import ExportedModel
-from splitledger.results.model import TrainedModel
+from splitledger.results.model import OwnModel, TrainedModel
 
 
 @dataclass(frozen=True)
-class Evaluated:
-    """Has each study's predictions, labels and patient, in the same order for every model."""
+class Predicted:
+    """Has each study's predictions, labels and patient, by a run's snapshot or by a baseline."""
 
-    model: TrainedModel
+    hospital: str
+    model: OwnModel
+    made_by: str  # such as "snapshot 2, after 48 steps"
+    best_epoch: int | None  # if the validation studies have chosen it
     split: Split
     identities: list[Identity]
     held_out: HeldOut
-    results: dict[str, Result]  # by finding
 
     @property
     def patients(self) -> int:
@@ -44,8 +49,13 @@ class Evaluated:
         return rows_of(self.model, self.identities, *self.held_out[:2])
 
 
+@dataclass(frozen=True)
+class Evaluated(Predicted):
+    results: dict[str, Result]  # by finding
+
+
 def rows_of(
-    model: TrainedModel | ExportedModel,
+    model: OwnModel | ExportedModel,
     identities: list[Identity],
     predictions: Floats,
     labels: Floats,
@@ -60,9 +70,7 @@ def rows_of(
         yield row
 
 
-async def evaluate(
-    model: TrainedModel, specificities: Sequence[float], split: Split = "val"
-) -> Evaluated:
+async def predicted(model: TrainedModel, split: Split) -> Predicted:
     name, credentials = model.config.name, Credentials(Path(model.config.credentials))
     site = open_as_trained(
         BottomAndHead, model.job, name, credentials, Path(model.config.state), scored=split
@@ -72,32 +80,48 @@ async def evaluate(
             f"{name} has no held-out studies. For the next run, set `scans.held_out_share`."
         )
     held_out = site.held_out([await _results(model, site, n) for n in range(site.held_out_batches)])
-    return _measured(model, split, site.held_out_identities(), held_out, specificities)
+    number, snapshot = model.chosen
+    made_by = f"snapshot {number}, after {snapshot.steps:,} steps"
+    best_epoch = snapshot.epochs if snapshot.is_best else None
+    return Predicted(name, model, made_by, best_epoch, split, site.held_out_identities(), held_out)
 
 
-def for_own_eyes(evaluated: Evaluated, specificities: Sequence[float]) -> Evaluated:
+def of_a_baseline(baseline: KeptBaseline, hospital: str, split: Split) -> Predicted:
+    kept, (model, trunk_part) = baseline.model_for(hospital), baseline.open(hospital)
+    studies, trunk = baseline.held_out(hospital, split), Trunk(model.job)
+    site = BottomAndHead(model.job, model.job.hospitals[0], model.secret, studies)
+    try:
+        held_out = site.held_out(held_out_results(site, model.own_part, trunk, trunk_part))
+    except NonFiniteError:
+        raise FatalError(
+            f"{baseline.root} gives NaN or infinity for held-out studies of {hospital}. Check that "
+            "they are scaled as in training."
+        ) from None
+    made_by = f"{baseline.kind} baseline, after epoch {kept.epoch}"
+    best_epoch = kept.epoch if model.job.training.keeps_best else None
+    identities = studies.held_out_identities()
+    return Predicted(hospital, model, made_by, best_epoch, split, identities, held_out)
+
+
+def for_own_eyes(site: Predicted) -> Predicted:
     """Returns what the hospital itself is shown. It rests on true labels, and is never shared."""
-    own = evaluated.model.for_own_eyes()
-    if own.untrained.findings == evaluated.model.untrained.findings:
-        return evaluated
-    return _measured(own, evaluated.split, evaluated.identities, evaluated.held_out, specificities)
+    if not isinstance(site.model, TrainedModel):
+        return site
+    own = site.model.for_own_eyes()
+    is_same = own.untrained.findings == site.model.untrained.findings
+    return site if is_same else dataclasses.replace(site, model=own)
 
 
-def _measured(
-    model: TrainedModel,
-    split: Split,
-    identities: list[Identity],
-    held_out: HeldOut,
-    specificities: Sequence[float],
-) -> Evaluated:
-    task, (predictions, labels, _) = model.network.task, held_out
+def measured(site: Predicted, specificities: Sequence[float]) -> Evaluated:
+    model, (predictions, labels, _) = site.model, site.held_out
+    task = model.network.task
 
     def measuring(rows: Indices) -> dict[str, Measure]:
         figures = task.figures(predictions[rows], labels[rows], model.findings, specificities)
         return model.untrained.measured(figures)
 
-    groups = np.array([each.group for each in identities])
-    return Evaluated(model, split, identities, held_out, estimate(task, measuring, groups))
+    groups = np.array([each.group for each in site.identities])
+    return Evaluated(**vars(site), results=estimate(task, measuring, groups))
 
 
 async def _results(model: TrainedModel, site: BottomAndHead, batch: int) -> bytes:
