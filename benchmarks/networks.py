@@ -191,11 +191,14 @@ class _Costs:
 
     def _weigh(self) -> None:
         sizes: collections.Counter[str] = collections.Counter()
-        for node in psutil.Process(self._training.pid).children():
-            with contextlib.suppress(psutil.Error):  # a process that has ended takes nothing
-                size = sum(each.memory_full_info().pss for each in meter.family([node.pid]))
-                sizes |= {f"largest {meter.role_of(node.cmdline())}": size}
-                sizes["all"] += size
+        nodes: collections.Counter[tuple[str, int]] = collections.Counter()  # by process group
+        for each in psutil.Process(self._training.pid).children(recursive=True):
+            with contextlib.suppress(psutil.Error, OSError):  # one that has ended takes nothing
+                leader = psutil.Process(os.getpgid(each.pid))
+                nodes[meter.role_of(leader.cmdline()), leader.pid] += each.memory_full_info().pss
+        for (role, _), size in nodes.items():
+            sizes |= {f"largest {role}": size}
+            sizes["all"] += size
         self._memory_bytes |= sizes
         self._weighed_s = time.time()
 
