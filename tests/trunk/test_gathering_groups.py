@@ -202,7 +202,7 @@ async def test_a_lease_that_ends_while_a_sum_is_stored_costs_only_its_step(serve
 @alone
 async def test_a_step_with_too_little_of_its_lease_left_joins_no_group(server: Lone) -> None:
     bench = await Bench(server).begin()
-    assert (await bench.computed(step(1), lease_s=0.9)).shard
+    assert (await bench.computed(step(1), lease_s=0.2)).shard
 
 
 @alone

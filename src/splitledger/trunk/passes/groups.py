@@ -38,6 +38,7 @@ from splitledger.trunk.replicas.teams import ROUNDS_A_TURN
 
 # A group grows for as long as its sum would take at this rate, which a plain disk can sustain.
 GROWING_BYTES_S = 64 << 20
+_STORING_BYTES_S = 256 << 20  # at which a sum is expected to be added up and stored
 SHUNNED_S = 30.0  # for which a hospital's steps go alone, once one of them has voided a group
 # Of lone gradients that are being stored. More would only queue at the disks, ahead of the log's
 # own writes, and a server whose log stalls drops all its steps.
@@ -162,7 +163,8 @@ class Groups:
 
     def _ready_by_s(self, member: Member) -> float:
         """A lease that ends while a sum is being stored costs all the group's steps that time."""
-        return min(member.halfway_s, member.lease.expires_s - self.growing_s)
+        storing_s = self._gradient_bytes / _STORING_BYTES_S
+        return min(member.halfway_s, member.lease.expires_s - storing_s)
 
     async def _store_alone(self, member: Member, gradient: Buffer) -> None:
         async with self._storing_alone:
