@@ -11,13 +11,13 @@ and only then applied.
     learning/  the arithmetic, in PyTorch
 
 docs/explanation/architecture.md has the other packages. The names below are the public API: all
-that you need to describe your own network and train it in a script. See docs/reference/python.md.
+that you need to describe, train and measure a network in a script. See docs/reference/python.md.
 """
 
 import importlib
 from typing import TYPE_CHECKING
 
-from splitledger.cli.calls import evaluate, train
+from splitledger.cli.calls import baseline, combine, compare, evaluate, export, predict, train
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning.losses import loss_of_known_labels
 from splitledger.learning.network.definition import Setting, SplitNetwork
@@ -45,9 +45,14 @@ __all__ = [
     "Setting",
     "SplitNetwork",
     "Task",
+    "baseline",
+    "combine",
+    "compare",
     "evaluate",
+    "export",
     "load_model",
     "loss_of_known_labels",
+    "predict",
     "read_scans",
     "train",
 ]

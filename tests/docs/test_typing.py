@@ -15,6 +15,7 @@ from tests.docs.reader import Reader
 from tests.repository import ROOT
 
 TUTORIAL = "docs/tutorial.md"
+STUDY = "docs/how-to/study.md"  # which test_study.py follows
 AFTERWARDS = ("docs/how-to/results.md", "docs/explanation/privacy.md", "docs/how-to/checking.md")
 MACHINES, HOSPITAL, RUNBOOK = GUIDES_TO_KITS = (
     "docs/how-to/machines.md",
@@ -25,7 +26,7 @@ MACHINES, HOSPITAL, RUNBOOK = GUIDES_TO_KITS = (
 THE_REST = tuple(
     name
     for page in GUIDES
-    if (name := str(page.relative_to(ROOT))) not in (TUTORIAL, *AFTERWARDS, *GUIDES_TO_KITS)
+    if (name := str(page.relative_to(ROOT))) not in (TUTORIAL, STUDY, *AFTERWARDS, *GUIDES_TO_KITS)
     and any(block.must_run for block in blocks(page))
 )
 UNTIL_A_SERVER_IS_UP = "until splitledger status alliance; do sleep 2; done"

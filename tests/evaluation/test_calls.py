@@ -11,7 +11,9 @@ from torch import nn
 
 import splitledger
 from splitledger.audit.log import read_facts
+from splitledger.cli.calls.process import Call
 from splitledger.config.folder import RunFolder
+from splitledger.results import places
 from tests import clusters
 from tests.alliance.kits import Kits
 from tests.clusters import Run
@@ -109,3 +111,46 @@ def test_a_bad_key_is_raised_with_the_fix(tmp_path: Path) -> None:
         splitledger.train(tmp_path / "run", job, training={"patients": 2})
     with pytest.raises(splitledger.BadInputError, match=r"`network\.model` is a Linear"):
         splitledger.train(tmp_path / "run", job, network={"model": nn.Linear(1, 1)})
+
+
+def test_a_callback_hears_of_epochs_while_the_run_goes_on_and_can_end_it(tmp_path: Path) -> None:
+    write_sites(tmp_path)
+    job, told = clusters.write_job(tmp_path, JOB), []
+
+    def on_epoch(scores: dict) -> None:
+        told.append(scores)
+        if len(told) == 2:
+            raise InterruptedError
+
+    keys = {"studies": [64, 64], "trunk_servers": 1, "training": {"keep_best": True}}
+    with pytest.raises(InterruptedError):
+        splitledger.train(run := tmp_path / "run", job, **keys, epochs=2000, on_epoch=on_epoch)
+    assert [(each["epoch"], len(each["hospitals"])) for each in told] == [(1, 2), (2, 2)]
+    assert places.has_stopped(RunFolder(run)) and not RunFolder(run).report.exists()
+
+
+@pytest.mark.parametrize(
+    ("call", "refusal"),
+    [
+        (lambda: splitledger.compare("a", "b", split="testing"), "^`split`: .*'val', 'test'"),
+        (lambda: splitledger.export("run", "m.pt2", snapshot=-1), "^`snapshot`: "),
+        (lambda: splitledger.evaluate("run", specificities=[90]), "^`specificities` must be"),
+        (lambda: splitledger.baseline("b", studies=[8]), "`pooled=True`, `local=True` and `alone`"),
+        (lambda: splitledger.baseline("b", ".", local=True, seed=1), "`seed` cannot be given"),
+        (lambda: splitledger.predict("m.pt2", [nn.Linear(1, 1)]), "given a Linear"),
+        (lambda: splitledger.predict("m.pt2", []), "`scans` is empty"),
+        (lambda: splitledger.train("run", studies=[8], on_epoch=3), "`on_epoch` must be"),
+    ],
+)
+def test_an_error_speaks_of_pythons_arguments(tmp_path, monkeypatch, call, refusal: str) -> None:
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(splitledger.BadInputError, match=refusal):
+        call()
+    assert not [*tmp_path.iterdir()]
+
+
+def test_a_whole_command_in_a_message_stays_one_for_a_shell() -> None:
+    call = Call("evaluate", [], split=None, snapshot=None)
+    said = "Give SCANS `--split test` or `--snapshot 3`, or run `splitledger fit SCANS --split x`."
+    wanted = '`scans` `split="test"` or `snapshot=3`, or run `splitledger fit SCANS --split x`.'
+    assert call.in_python(said) == f"Give {wanted}"

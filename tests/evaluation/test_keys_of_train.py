@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from splitledger.cli import calls
+from splitledger.cli.calls.process import Call
 
 JOB = """studies = {mercy = 8, st-marys = 8}
 network.options = {width = 16, dropout = 0.1}
@@ -19,7 +20,12 @@ def job_with(tmp_path: Path, monkeypatch: pytest.MonkeyPatch):
     monkeypatch.chdir(tmp_path)
     Path("job.toml").write_text(JOB)
     Path("report.json").write_text("{}")
-    monkeypatch.setattr(calls, "_run", lambda words: jobs.append(Path(words[1]).read_text()))
+
+    def ended(call: Call, words: list[str], *_) -> tuple[int, str]:
+        jobs.append(Path(words[-1]).read_text())
+        return 0, ""
+
+    monkeypatch.setattr(Call, "_ended", ended)
 
     def job_with(**keys) -> dict:
         calls.train(".", "job.toml", **keys)

@@ -22,7 +22,8 @@ from PIL import Image
 from torch.utils.data import ConcatDataset, Dataset, random_split
 
 from splitledger import Classes, Findings
-from splitledger.cli.calls import _plain, evaluate
+from splitledger.cli.calls import evaluate
+from splitledger.cli.calls.job_keys import _plain
 from splitledger.config.job import Data, Job
 from splitledger.config.scans import Scans
 from splitledger.config.versions import NEWEST

@@ -54,7 +54,7 @@ def trained(job: Job, labels, held_out=None, start=None, scans=SCANS[:, :1]):
 def empty_cells(model: OwnModel) -> list[str]:
     prediction = model.network.task.predict(torch.zeros(1, *model.network.logit_shape))[0]
     cells = zip(predict.columns(model), predict.cells(model, prediction.numpy()), strict=True)
-    return [name for name, cell in cells if not cell]
+    return [name for name, cell in cells if cell is None]
 
 
 def exported(model: OwnModel, home: Path) -> tuple[list[str], list[bool]]:

@@ -2,15 +2,17 @@
 
 import asyncio
 import contextlib
+import json
 import logging
 import signal
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from splitledger import extras
 from splitledger.cli.arguments import JobFile
+from splitledger.cli.calls.process import EPOCH
 from splitledger.concurrency import race
 from splitledger.config.chosen import Chosen, left_open, only
 from splitledger.config.files import write_toml
@@ -19,8 +21,12 @@ from splitledger.config.job import Job, load_job
 from splitledger.errors import FatalError
 from splitledger.learning import numerics
 
+if TYPE_CHECKING:
+    from splitledger.cluster.launcher import Cluster
+
 app = typer.Typer()
 _PANEL = "Run an alliance on this machine"
+_LOOK_EVERY_S = 1.0
 _STOPS = (signal.SIGTERM, signal.SIGINT)  # a shell's `&` leaves SIGINT ignored
 
 
@@ -37,6 +43,7 @@ def run(
         str | None,
         typer.Option(help="Serve the web console at this address.", metavar="127.0.0.1:PORT"),
     ] = None,
+    tell_epochs: Annotated[bool, typer.Option("--tell-epochs", hidden=True)] = False,  # for `train`
 ) -> None:
     """Start every node on this machine, and train to the end. Run the command again to resume."""
     extras.require("hospital")
@@ -50,7 +57,7 @@ def run(
     logging.basicConfig(level=logging.INFO, handlers=[Printer()])
     with contextlib.ExitStack() as until_reported:
         try:
-            losses = asyncio.run(_train(job_file, root, console, until_reported))
+            losses = asyncio.run(_train(job_file, root, console, tell_epochs, until_reported))
         except (KeyboardInterrupt, asyncio.CancelledError):
             raise FatalError(
                 "Stopped, with no saved step lost. Run the same command to resume."
@@ -91,7 +98,11 @@ def drill(
 
 
 async def _train(
-    job_file: Path, root: Path, console: str | None, until_reported: contextlib.ExitStack
+    job_file: Path,
+    root: Path,
+    console: str | None,
+    tell_epochs: bool,
+    until_reported: contextlib.ExitStack,
 ) -> list[Exception]:
     """Returns the errors of hospitals that have finished without a part of some snapshot."""
     from splitledger.cluster.launcher import launch
@@ -125,8 +136,25 @@ async def _train(
             following = Following(cluster.folder)
             if console:
                 until_reported.enter_context(served_beside(following, console))
-            await race(cluster.finish(), show_progress(cluster), keep_watch(following))
+            beside = [show_progress(cluster), keep_watch(following)]
+            await race(cluster.finish(), *beside, *([_tell_epochs(cluster)] if tell_epochs else []))
         return [node.loss for node in cluster.nodes.values() if node.loss]
+
+
+async def _tell_epochs(cluster: "Cluster") -> None:
+    """Prints each epoch's scores once, as soon as no hospital can add to them."""
+    from splitledger.console.report.epochs import scored_by_all
+
+    told = 0
+    while True:
+        await asyncio.sleep(_LOOK_EVERY_S)
+        if status := cluster.progress.newest:
+            names = [name for name in status.saved_by_hospital if name not in status.retired]
+            with contextlib.suppress(OSError):  # a drill may be striking that hospital's disk
+                for row in scored_by_all(cluster.folder, names):
+                    if row["epoch"] > told:
+                        told = row["epoch"]
+                        print(f"{EPOCH}{json.dumps(row)}\n", end="", flush=True)  # in one write
 
 
 def _advise(job: Job, root: Path) -> None:

@@ -162,11 +162,13 @@ def columns(model: Model) -> list[str]:
     return list(task.row(task.predict(logits)[0].numpy(), model.findings))
 
 
-def cells(model: Model, prediction: Floats) -> list[str]:
+def cells(model: Model, prediction: Floats) -> list[str | float | None]:
     """Returns a row's cells in full, since a threshold may lie very near 1."""
-    row = model.network.task.row(prediction, model.findings)
-    row |= dict.fromkeys(model.untrained.columns & row.keys(), "")
-    return [cell if isinstance(cell, str) else repr(float(cell)) for cell in row.values()]
+    row, empty = model.network.task.row(prediction, model.findings), model.untrained.columns
+    return [
+        None if name in empty else cell if isinstance(cell, str) else float(cell)
+        for name, cell in row.items()
+    ]
 
 
 def write_mask(

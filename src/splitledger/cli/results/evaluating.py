@@ -132,7 +132,7 @@ def evaluate(
 def _labelled(scans: str | None, labels: Path | None) -> Scans:
     if scans is None:
         raise BadInputError(
-            "An exported model has no held-out studies. Name a labelled folder too."
+            "An exported model has no held-out studies. Name a labelled folder as SCANS."
         )
     return scans_named(scans, labels)
 

@@ -2,14 +2,15 @@
 
 import asyncio
 import contextlib
+import json
 import sys
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from splitledger.cli.arguments import prints_aside
+from splitledger.cli.arguments import AsJson, prints_aside
 from splitledger.cli.results.shared import (
     PANEL,
     Number,
@@ -52,13 +53,17 @@ def predict(
         Path | None,
         typer.Option(help="Write a segmentation's masks to this folder.", metavar="DIR"),
     ] = None,
+    as_json: AsJson = False,
+    more_scans: Annotated[
+        Path | None, typer.Option(hidden=True)
+    ] = None,  # a JSON list, from Python
 ) -> None:
     """Score new scans through the trunk, and write the predictions as CSV."""
     numerics.pin()
     from splitledger.results import predict as scoring
 
-    is_dataset = names_a_dataset(scans)
-    screen = sys.stdout
+    scans = [*scans, *map(Path, json.loads(more_scans.read_text()) if more_scans else ())]
+    is_dataset, screen, rows = names_a_dataset(scans), sys.stdout, list[Mapping[str, object]]()
 
     async def score() -> int:
         async with _model_at(place, snapshot, hospital) as model:
@@ -78,18 +83,23 @@ def predict(
                 else scoring.in_files(scans, model)
             )
             unread, reading = 0, (model.network.input_shape, model.reading.version)
+            heading = ["file", *scoring.columns(model), *(["mask"] if masks else [])]
             with writing(out, "w") if out else contextlib.nullcontext(screen) as file:
-                write_rows(file, [["file", *scoring.columns(model), *(["mask"] if masks else [])]])
+                write_rows(file, [heading] if out or not as_json else [])
                 async for name, found in scoring.predict(model, new, not is_dataset):
+                    spelt = name.encode(errors="surrogateescape").decode(errors="backslashreplace")
                     if isinstance(found, str):
                         unread += 1
                         say(f"{name}: {found}")
+                        rows.append({"file": spelt, "problem": found})
                         continue
-                    spelt = name.encode(errors="surrogateescape").decode(errors="backslashreplace")
-                    row: list[object] = [spelt, *scoring.cells(model, found)]
+                    row = [spelt, *scoring.cells(model, found)]
                     if masks:
-                        row.append(scoring.write_mask(masks, name, new[name], found, *reading))
-                    write_rows(file, [row])
+                        row.append(str(scoring.write_mask(masks, name, new[name], found, *reading)))
+                    write_rows(file, [row] if out or not as_json else [])
+                    rows.extend([dict(zip(heading, row, strict=True))] if as_json else [])
+            if as_json:
+                print(json.dumps(rows), file=screen)
             say(f"Scored {len(new) - unread:,} of {len(new):,} scans, using {in_words(model)}.")
             return unread
 

@@ -5,8 +5,9 @@ from collections.abc import Iterator
 from typing import Any
 
 from splitledger.audit.log import Log
+from splitledger.config.folder import RunFolder
 from splitledger.console.report import scores
-from splitledger.hospital.metrics import Note
+from splitledger.hospital.metrics import Note, lines_of, notes_in
 from splitledger.protocol.entries import Saved
 
 _APART_EPOCHS = 2  # hospitals that train together differ by less
@@ -14,8 +15,7 @@ _APART_EPOCHS = 2  # hospitals that train together differ by less
 
 def figures(log: Log, notes: dict[str, list[Note]]) -> dict[str, Any]:
     by_epoch, best = scores.by_epoch(notes), None
-    keys = "mean", "hospitals", "left_out"
-    rows = {n: {"epoch": n} | {key: each[key] for key in keys} for n, each in by_epoch.items()}
+    rows = {n: _row(n, each) for n, each in by_epoch.items()}
     for number, (each, trained) in enumerate(zip(log.state.snapshots, _trained(log), strict=True)):
         if each.epochs and each.epochs in rows:
             where = {"epoch": each.epochs, "snapshot": number, "trained": trained}
@@ -23,6 +23,21 @@ def figures(log: Log, notes: dict[str, list[Note]]) -> dict[str, Any]:
             if each.is_best:
                 best = where | {log.state.metric.lower(): by_epoch[each.epochs]}
     return {"epochs": [*rows.values()], "best": best, "stopped_early": log.state.stopped}
+
+
+def scored_by_all(folder: RunFolder, hospitals: list[str]) -> list[dict[str, Any]]:
+    """For a run that goes on: the epochs that each of these hospitals has scored or passed over."""
+
+    def notes_of(name: str) -> list[Note]:
+        return [*notes_in(line for line in lines_of(folder.state(name)) if b'"scores"' in line)]
+
+    notes = {name: notes_of(name) for name in hospitals}
+    last = min((max((n.epochs for n in own), default=0) for own in notes.values()), default=0)
+    return [_row(n, each) for n, each in scores.by_epoch(notes).items() if n <= last]
+
+
+def _row(epoch: int, summary: dict[str, Any]) -> dict[str, Any]:
+    return {"epoch": epoch} | {key: summary[key] for key in ("mean", "hospitals", "left_out")}
 
 
 def _trained(log: Log) -> Iterator[dict[str, float]]:
