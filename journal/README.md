@@ -198,6 +198,8 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [Three readers' questions](readers.md) | thirty questions, written before the pages were read | trusting the writers |
 | [The docs' site](docs-site.md) | Sphinx with MyST, given the whole repository | Zensical; MkDocs |
 | [One gate](one-gate.md) | a verdict for each message, from the present policy | restarting from `serve`; the operator's word on the bottom |
+| [Fixed lists](fixed-lists.md) | a manifest of keyed names, applied before any row is read | a copy of the table; the record of sides |
+| [Dropping patients](dropping-patients.md) | a stand-in in each batch, and a checkpoint with the credentials | shorter batches; requiring a mirror |
 | [Missing labels](missing-labels.md) | a fair draw, with a noisy count | a third answer; refusing blanks |
 | [Reading the trunk](reading-the-trunk.md) | the argument for safety in `protocol/__init__.py` | leaving it to the docs; moving files |
 | [Fewer concepts in the servers](fewer-concepts.md) | a file for each gradient; one order of servers; the field's words | slots; removing `drain`, feeds or the memory budget |

@@ -70,6 +70,14 @@ class LostPartError(FatalError):
     """The hospital has finished, but can never have its part of some snapshot again."""
 
 
+class DroppedError(FatalError):
+    """Saved work cannot be computed again, as it has read a patient who has since been dropped."""
+
+
+class NewDropError(BadInputError):
+    """The hospital has dropped patients since this process read its studies."""
+
+
 class DrainedError(FatalError):
     """A trunk server has left the run as it was asked to, so its command succeeds."""
 

@@ -84,7 +84,7 @@ def test_replay_sends_no_batch_whose_step_the_hospital_never_signed(is_forged: b
     """It may have withdrawn from the job before that batch."""
     recomputer = mock.AsyncMock(**{"saved_step.return_value": Recomputed()})
     feed = mock.Mock(secret=secret_of(SITE), recomputer=lambda _: recomputer)
-    fetcher, save = Fetcher(mock.Mock(feed=feed, log=mock.Mock(run="run")), None), prepare(step(0))
+    fetcher, save = Fetcher(mock.Mock(feed=feed, log=mock.Mock(run="run")), {}), prepare(step(0))
     save = replace(save, step=replace(save.step, batch=9)) if is_forged else save
     asyncio.run(fetcher.fetch(RemotePass(SITE, (), (), save), [b"weights"]))
     assert recomputer.saved_step.called != is_forged

@@ -12,7 +12,7 @@ import typer
 from splitledger import extras
 from splitledger.cli.arguments import AsJson, JobFile, Kit
 from splitledger.config.policy import asked_of_the_sites
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, UncheckedError
 from splitledger.learning import numerics
 from splitledger.monitoring.escaping import one_line
 
@@ -201,3 +201,58 @@ def remove(
             "verify, replay or use the job, except through an exported trunk. To delete the job, "
             "add `--yes`."
         )
+
+
+@app.command(rich_help_panel=_PANEL)
+def drop(
+    kit: Annotated[
+        Path, typer.Argument(help="The hospital's kit, or a run's folder.", metavar="KIT")
+    ],
+    patients: Annotated[
+        list[str] | None,
+        typer.Argument(help="IDs, as the table or the headers have them.", metavar="[PATIENT]..."),
+    ] = None,
+    listed: Annotated[
+        Path | None, typer.Option("--list", help="A file with an ID on each line.", metavar="FILE")
+    ] = None,
+    hospital: Annotated[str | None, typer.Option(help="Which hospital, in a run's folder.")] = None,
+    # Takes IDs that look like slips. The gain was not measured. It is off because a mistyped ID
+    # would leave the real patient in every job. Give it for a register of opt-outs that also has
+    # patients without scans. See journal/dropping-patients.md.
+    anyway: Annotated[
+        bool, typer.Option("--anyway", help="Accept IDs that have no study, or a job's last ones.")
+    ] = False,
+    wait_s: Annotated[
+        float, typer.Option(min=0, help="How many seconds to wait for a running job.")
+    ] = 600,
+) -> None:
+    """Stop using these patients' studies, in every job. This cannot be undone."""
+    numerics.pin()
+    extras.require("hospital")
+    from splitledger.jobs import drop as dropping
+    from splitledger.results.places import hospital_in
+
+    try:
+        lines = listed.read_text("utf-8-sig").splitlines() if listed else []
+    except UnicodeDecodeError:
+        raise BadInputError(f"{listed} is not text in UTF-8. Save it with one ID a line.") from None
+    ids = [*(patients or ()), *filter(str.strip, lines)]
+    done = dropping.drop(config := hospital_in(kit, hospital), ids, anyway, wait_s)
+    print("No job trains on these patients or scores them any more.")
+    for name, (training, others) in done.studies.items():
+        print(f"Job {name} had {training:,} of their studies to train on, and {others:,} held out.")
+    print(f"{done.deleted:,} copies of their scans have been deleted from the cache.")
+    for name in done.idle:
+        print(
+            f"Job {name} is unfinished and not running. If it is to go on, keep their files until "
+            "it has started, and then run this command again."
+        )
+    if done.awaited:
+        raise UncheckedError(
+            f"Keep their files for now. Job {done.awaited[0]} has yet to store a checkpoint, for "
+            "which it needs the trunk servers and any mirror. Run this command again."
+        )
+    if not done.idle:
+        print("You may now delete their files and rows, also those in the folders `evaluation`.")
+    later = "" if config.mirror else " Without a mirror, an older backup would undo this drop."
+    print(f"Back up `credentials/` and `jobs/` again.{later}")

@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import gc
 import logging
+import os
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated
@@ -21,7 +23,7 @@ from splitledger.config.node import NodeConfig, read_node, role_of
 from splitledger.config.own_settings import begin_noting
 from splitledger.config.timing import adopt
 from splitledger.config.versions import FIRST
-from splitledger.errors import BadInputError, FatalError
+from splitledger.errors import BadInputError, FatalError, NewDropError
 from splitledger.learning import numerics
 from splitledger.monitoring.logs import LogFormat, start_logging
 from splitledger.storage.files import make_folder
@@ -97,8 +99,14 @@ def hospital(
         with _lasting_objects():
             from splitledger.hospital.process import run_hospital
 
-        with asyncio.Runner(loop_factory=SparingLoop) as runner:
-            runner.run(run_hospital(config, metrics_file, ended, served, rebuilds, checks_log))
+        try:
+            with asyncio.Runner(loop_factory=SparingLoop) as runner:
+                runner.run(run_hospital(config, metrics_file, ended, served, rebuilds, checks_log))
+        except NewDropError:
+            # If it ended, `serve` would tell the queue of a failure. Reading studies needs a fork,
+            # which is unsafe beside its threads.
+            logging.getLogger(__name__).info("restarts, because patients have been dropped")
+            os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
 
 
 @app.command(rich_help_panel=_PANEL)

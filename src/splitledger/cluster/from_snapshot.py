@@ -3,6 +3,7 @@
 Each party's part is put with its credentials, where it outlasts a lost disk as the seed would. A
 hospital also keeps its secret: noise drawn afresh for the same labels would give more of them away.
 And it keeps the record of what it has trained on, which the trunk has seen even if it has no part.
+The patients that it has dropped stay dropped.
 """
 
 import contextlib
@@ -14,7 +15,7 @@ from splitledger.audit.log import Log, read_facts
 from splitledger.audit.snapshots import load_part, load_snapshot
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job, require_same_outputs
-from splitledger.data import sides
+from splitledger.data import drops, sides
 from splitledger.data.opening import inherited_sides
 from splitledger.errors import BadInputError, FatalError, is_passing
 from splitledger.identity.credentials import Credentials
@@ -55,6 +56,8 @@ def inherited_files(job: Job, job_file: Path, folder: RunFolder) -> dict[Path, b
         files[Credentials(folder.credentials(name)).start] = parts[name]
     for name, secret in (secrets := _secrets_in(earlier)).items():
         files[Credentials(folder.credentials(name)).secret_file] = secret.hex().encode()
+        for path in drops.lists_in(earlier.credentials(name)):
+            files[folder.credentials(name) / drops.FOLDER / path.name] = path.read_bytes()
     for name, record in trained.items():
         # Without a secret yet, the hospital keys a record of release 0.2.0 when it has joined.
         keyed = record.keyed(secrets[name]) if name in secrets and record.is_guessable else record

@@ -33,11 +33,12 @@ def check_hospital(folder: RunFolder, status: Status, hospital: str, studies: in
     check_data(job)
     if not job.scans:
         return
-    own, inherited, _ = past_of(job, credentials := folder.credentials(hospital))
+    past = past_of(job, credentials := folder.credentials(hospital))
+    inherited = past.inherited
     if job.start:
         others = (past_of(job, folder.credentials(name)).inherited for name in first.hospitals)
         inherited = sides.joined([inherited, pictures_in(others)])
-    open_studies(job, hospital, with_secret(sides.Past(own, inherited), credentials))
+    open_studies(job, hospital, with_secret(past._replace(inherited=inherited), credentials))
     if job.start:
         write_private(sides.inherited_path(credentials), inherited.encoded())
 

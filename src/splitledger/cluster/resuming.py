@@ -195,7 +195,8 @@ def _compare(job: Job, folder: RunFolder, name: str, own: Credentials) -> None:
     assert fingerprint
     if fingerprint.changes:
         raise BadInputError(fingerprint.listed("these studies have changed.", fingerprint.changes))
-    if sides.past_in(own.folder).own.scored not in (b"", fingerprint.own.sides().scored):
+    scored = b"" if fingerprint.own.selection.patients else sides.past_in(own.folder).own.scored
+    if scored not in (b"", fingerprint.own.sides().scored):  # which a drop may change at any time
         raise BadInputError(
             f"{fingerprint.own.origin}: {name}'s held-out studies have changed. To score the run's "
             f"model on them as they are now: splitledger evaluate {folder.root}"

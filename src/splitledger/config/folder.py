@@ -26,8 +26,10 @@ A *kit* is such a folder with one node's things in it, so kits copied over each 
 """
 
 import contextlib
+import os
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 
@@ -201,6 +203,30 @@ class _Placed(RunFolder):
 
     def history(self, hospital: str) -> Path:
         return self.owner.history_path if hospital == self.owner.name else super().history(hospital)
+
+
+class OfJob(msgspec.Struct):
+    """The file `job.json`, which leads from a later job's credentials to those of the node."""
+
+    job: Annotated[str, msgspec.Meta(min_length=1)]  # in a file, as the first job has none
+    enrolment: str  # relative to the job's own folder of credentials
+
+
+def job_of(credentials: Path) -> OfJob:
+    try:
+        return msgspec.json.decode((credentials / "job.json").read_bytes(), type=OfJob)
+    except (FileNotFoundError, NotADirectoryError):
+        return OfJob("", ".")
+    except msgspec.DecodeError:
+        raise BadInputError(
+            f"{credentials / 'job.json'} is damaged. Start `splitledger serve` again, or run "
+            "`splitledger jobs`, to recreate the file."
+        ) from None
+
+
+def enrolment_of(credentials: Path) -> Path:
+    """Returns the folder of the credentials that all jobs share."""
+    return Path(os.path.normpath(credentials / job_of(credentials).enrolment))
 
 
 def load_kit(path: Path) -> NodeConfig:

@@ -9,6 +9,8 @@ Start with `opening.py`, which gives a hospital whichever of three kinds its job
                     images.py decodes one, with dicom.py, nifti.py, flat.py and pictures.py, and
                     decoders.py many at once. cache.py keeps the results, split.py holds some out,
                     sides.py remembers which, and fingerprint.py notices a later change.
+                    manifest.py fixes a job's list, to which selection.py holds the folder.
+                    drops.py has the patients who are dropped, and stand_ins.py fills their places.
                     split_columns.py reads a table's splits, which own_splits.py and
                     marked_splits.py check.
                     answers.py and repeats.py refuse labels and rows that could mean two things.

@@ -13,6 +13,7 @@ import os
 import shutil
 import struct
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -21,6 +22,7 @@ import numpy as np
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats
 from splitledger.protocol.steps import digest
+from splitledger.whole_files import files_in, sync_folder
 
 _DIGEST_BYTES = 16
 _HEADER = struct.Struct(9 * f"{_DIGEST_BYTES}s")
@@ -50,8 +52,7 @@ class Cache:
         """Of the scan that was made from the source with this stamp."""
         if len(header := self._content(name, _HEADER.size)) < _HEADER.size:
             return None
-        _, content, pixels, *others = _HEADER.unpack(header)
-        known = Known(content, pixels, *(None if each == _NOBODY else each for each in others))
+        known = _known_in(header)
         return known if header == _header(stamp, known) else None
 
     def read(self, name: str, expected: bytes) -> Floats | None:
@@ -78,6 +79,21 @@ class Cache:
                 f"can write to, with {len(content) // 1024} KiB free for each study."
             ) from None
 
+    def delete(self, is_unwanted: Callable[[Known], bool]) -> int:
+        """Deletes such scans, whatever their names and shapes, and returns how many there were."""
+        count = 0
+        for folder in files_in(self._folder, "[0-9a-f][0-9a-f]"):
+            before = count
+            for path in files_in(folder, "*"):
+                with contextlib.suppress(FileNotFoundError), io.FileIO(path) as file:
+                    header = file.read(_HEADER.size)
+                    if len(header) == _HEADER.size and is_unwanted(_known_in(header)):
+                        path.unlink()
+                        count += 1
+            if count > before:
+                sync_folder(folder)
+        return count
+
     def _content(self, name: str, length_bytes: int = -1) -> bytes:
         with contextlib.suppress(OSError), io.FileIO(self._path(name)) as file:
             return file.read(length_bytes)
@@ -87,6 +103,11 @@ class Cache:
         """Returns the path as text, since making a `Path` takes longer than reading a header."""
         spelt = digest(name.encode()).hex()
         return f"{self._folder}/{spelt[:2]}/{spelt[2:]}"
+
+
+def _known_in(header: bytes) -> Known:
+    _, content, pixels, *others = _HEADER.unpack(header)
+    return Known(content, pixels, *(None if each == _NOBODY else each for each in others))
 
 
 def _header(stamp: bytes, known: Known) -> bytes:

@@ -16,6 +16,9 @@ overrule better evidence: a checkpoint that has the `digest` of the studies as t
 gradient that has their stamp, or a saved step that is computed again from them with the same
 result.
 
+A study that is dropped keeps its digests here, and loses only its name. So a drop changes no stamp,
+and none of the digests in a checkpoint.
+
 Beside the fingerprint lies a note of batches that are known to be saved. It may lag or be lost, and
 never lets a change through. It lets most be refused before the hospital speaks to anyone.
 """
@@ -24,6 +27,7 @@ import asyncio
 import contextlib
 import dataclasses
 import functools
+import itertools
 import logging
 import operator
 from collections.abc import Callable, Container, Iterable
@@ -33,9 +37,12 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from splitledger.data import drops, manifest
+from splitledger.data.manifest import Fixed, Manifest
 from splitledger.data.own_studies import OwnStudies
 from splitledger.data.sources import Study
-from splitledger.errors import BadInputError
+from splitledger.data.stand_ins import StandIns
+from splitledger.errors import BadInputError, DroppedError
 from splitledger.learning.studies import Batch, Census, Indices, Studies, census_of
 from splitledger.protocol.accounts import Batches, recount_problem
 from splitledger.protocol.steps import digest, private_digest
@@ -45,6 +52,7 @@ log = logging.getLogger(__name__)
 
 _NOTE_EVERY_S = 1.0
 _STAMP_BYTES = 8
+_OPTING_OUT = "If a patient has opted out, run `splitledger drop` instead."
 
 
 class _Place(NamedTuple):
@@ -63,19 +71,30 @@ class Trained(NamedTuple):
 
 class Fingerprint:
     def __init__(
-        self, path: Path, own: OwnStudies, secret: bytes, places_in: Callable[[int], Indices]
+        self,
+        path: Path,
+        own: OwnStudies,
+        secret: bytes,
+        places_in: Callable[[int], Indices],
+        fixed: Fixed,
     ) -> None:
         self._path, self.own, self._places_in = path, own, places_in
         self._kept = _read(path)
+        self._manifest = fixed.manifest
+        self._stand_ins = StandIns(secret, len(own.by_place), fixed.replaced)
+        self.pending = own.dropped_places - fixed.replaced  # see `drops.py`
         self._now = [
             _Place(
                 study.name,
                 private_digest(secret, b"".join(own.known[v.name].pixels for v in study.views)),
                 private_digest(secret, _cells_of(study) or own.known[study.name].digest),
             )
-            for study in own.training
+            if study
+            else self._as_it_was(place)
+            for place, study in enumerate(own.by_place)
         ]
         self._require_as_many()
+        self._is_listed = bool(fixed.manifest) and self._kept == self._now
         cells = "labels or variables" if own.training[0].variables else "labels"
         pairs = enumerate(zip(self._kept, self._now, strict=False))
         self.changes = {place: how for place, pair in pairs if (how := _change(*pair, cells))}
@@ -100,7 +119,44 @@ class Fingerprint:
                 self._refuse(places.tolist())
             return studies.training(places)
 
-        return dataclasses.replace(studies, training=read, census=self._take_census)
+        guarded = dataclasses.replace(studies, training=read, census=self._take_census)
+        return dataclasses.replace(guarded, places_read=self._stand_ins.places_read)
+
+    def manifest(self) -> Manifest:
+        return self.own.manifest(
+            [(each.picture, each.labels) for each in self._now], self._manifest
+        )
+
+    def fix_the_list(self) -> None:
+        """Is called before the hospital first asks to join, and whenever it has joined."""
+        path = self._path.with_name(manifest.NAME)
+        if not (self._is_listed and path.exists()):
+            manifest.write_record(path, listed := self.manifest())
+            self._manifest, self._is_listed = listed, True
+
+    def replace_pending(self, saved: Batches, kept: Callable[[], drops.Kept]) -> None:
+        """`saved` must have every batch that can ever be saved with the pending studies."""
+        is_read = any(self._reads(batch, self.pending) for batch in _every(saved))
+        drops.replace(self._path.parent, self.pending, kept() if is_read else None)
+        self._stand_ins.replaced |= self.pending
+        self.own.delete_dropped_copies()
+        self._now = self._kept = forget_names(self._path, self._stand_ins.replaced) or self._now
+        self.pending = frozenset()
+
+    def _places_read(self, batch: int) -> list[int]:
+        """Returns the batch's own places, and those of the studies that stand in for any."""
+        places = self._places_in(batch)
+        return [*{*places.tolist(), *self._stand_ins.places_read(batch, places).tolist()}]
+
+    def _reads(self, batch: int, places: frozenset[int]) -> bool:
+        return not places.isdisjoint(self._places_read(batch))
+
+    def _as_it_was(self, place: int) -> _Place:
+        if place < len(self._kept):
+            return self._kept[place]
+        assert self._manifest
+        entry = self._manifest.training[min(place, len(self._manifest.training) - 1)]
+        return _Place("", entry.picture, entry.labels)
 
     def _take_census(self) -> Census:
         """Saved steps depend on it, so a correction leaves it as the job's first start took it."""
@@ -134,8 +190,7 @@ class Fingerprint:
 
     def require_as_trained(self, saved: Batches, trained: int) -> None:
         """The fingerprint may be lost or old, but a checkpoint knows what its steps have read."""
-        every = *range(saved.below), *saved.above
-        stamps = (int.from_bytes(self.stamp_of(batch)) for batch in every)
+        stamps = (int.from_bytes(self.stamp_of(batch)) for batch in _every(saved))
         if functools.reduce(operator.xor, stamps, 0) != trained:
             raise BadInputError(
                 f"{self.own.origin}: these are not the studies that the job was trained on, and "
@@ -145,12 +200,20 @@ class Fingerprint:
 
     def require_unchanged(self, batch: int) -> None:
         if self.changes:
-            self._refuse(self._places_in(batch).tolist())
+            self._refuse(self._places_read(batch))
+        if self._reads(batch, self._stand_ins.replaced):
+            kept = drops.replaced_in(self._path.parent).kept
+            if kept and not kept.saved.needs(batch):
+                raise DroppedError(
+                    f"Batch {batch} has read a patient who has since been dropped, and so cannot "
+                    "be computed again. Restore this hospital's mirror or state folder."
+                )
 
     def accept(self, saved: Batches) -> None:
         """`saved` must have every batch that can ever be saved with the studies as they were."""
         if not self._is_followed:
             self.require_unread(saved)
+        self.fix_the_list()
         if self._kept != self._now:
             try:
                 if self._census:
@@ -180,7 +243,8 @@ class Fingerprint:
             await asyncio.sleep(_NOTE_EVERY_S)
 
     def names_in(self, batch: int) -> list[str]:
-        return sorted(self._now[place].name for place in self._places_in(batch))
+        places = self._stand_ins.places_read(batch, self._places_in(batch))
+        return sorted(self._now[place].name for place in places)
 
     def listed(self, heading: str, places: Iterable[int]) -> str:
         lines = [self.changes[place] for place in sorted(places)]
@@ -193,7 +257,7 @@ class Fingerprint:
     def _changed_in(self, saved: Batches) -> set[int]:
         if not self.changes:
             return set()
-        read = (place for batch in self._early(saved) for place in self._places_in(batch).tolist())
+        read = (place for batch in self._early(saved) for place in self._places_read(batch))
         return self.changes.keys() & read
 
     def _early(self, saved: Batches) -> list[int]:
@@ -202,11 +266,13 @@ class Fingerprint:
 
     def _require_as_many(self) -> None:
         """The first fingerprint is taken after the hospital has told the log its number."""
-        if self._kept and len(self._kept) != len(self._now):
+        has_gaps = self.own.selection.gone or self.own.selection.pending
+        count = len(self._kept or (self._manifest.training if self._manifest and has_gaps else ()))
+        if count and count != len(self._now):
             then, now = ({place.name for place in places} for places in (self._kept, self._now))
-            lines = [f"{name}: has been removed" for name in sorted(then - now)]
-            lines += [f"{name}: has been added" for name in sorted(now - then)]
-            heading = recount_problem(len(self._now), len(self._kept))
+            lines = [f"{name}: has been removed" for name in sorted(then - now) if name]
+            lines += [f"{name}: has been added" for name in sorted(now - then) if then and name]
+            heading = f"{recount_problem(len(self._now), count)} {_OPTING_OUT}"
             raise BadInputError("\n  ".join([f"{self.own.origin}: {heading}", *lines]))
 
     def _refuse(self, read: Iterable[int]) -> None:
@@ -222,8 +288,23 @@ class Fingerprint:
 def census_in(
     own: OwnStudies, earlier: Census | None = None, changed: Container[int] = ()
 ) -> Census:
-    pictures = [own.known[study.name].pixels for study in own.training]
-    return census_of(pictures, np.stack([study.labels for study in own.training]), earlier, changed)
+    places, nothing = [*enumerate(own.by_place)], np.zeros_like(own.training[0].labels)
+    pictures = [own.known[study.name].pixels if study else at.to_bytes(8) for at, study in places]
+    labels = np.stack([study.labels if study else nothing for _, study in places])
+    return census_of(pictures, labels, earlier, changed)
+
+
+def forget_names(path: Path, places: frozenset[int]) -> list[_Place]:
+    """A file's name may hold its patient's ID. Returns the fingerprint without those names."""
+    kept = _read(path)
+    now = [each._replace(name="") if at in places else each for at, each in enumerate(kept)]
+    if now != kept:
+        write_durably(path, msgspec.msgpack.encode(now), is_shared=True)
+    return now
+
+
+def _every(saved: Batches) -> Iterable[int]:
+    return itertools.chain(range(saved.below), saved.above)
 
 
 def _cells_of(study: Study) -> bytes:

@@ -1,8 +1,9 @@
 """Joins a hospital's model to the studies that its job names."""
 
+import contextlib
 import dataclasses
 import functools
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -13,9 +14,10 @@ from splitledger.config.folder import OPERATOR, STARTING_WEIGHTS, RunFolder
 from splitledger.config.job import Job
 from splitledger.config.scans import Scans, Split, Window
 from splitledger.config.versions import SECOND
-from splitledger.data import medmnist, sides, synthetic
+from splitledger.data import drops, medmnist, sides, synthetic
+from splitledger.data.manifest import Fixed, Manifest
 from splitledger.data.sides import Past, Sides
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, is_passing
 from splitledger.learning.studies import Studies
 from splitledger.protocol.accounts import MOST_TIMES_PLANNED, recount_problem
 
@@ -57,7 +59,7 @@ def counted(job: Job, name: str, studies: Studies) -> Job:
 
 
 def warnings_of(job: Job, name: str, own: "OwnStudies") -> list[str]:
-    has, planned = len(own.training), job.planned_of(name)
+    has, planned = len(own.by_place), job.planned_of(name)
     misfit = (
         f"{name} has {has:,} studies to train on, and the job plans for {planned:,}. It will train "
         f"on all of them, but its learning rates would fit better if `studies` said {has:,}."
@@ -77,7 +79,8 @@ def past_of(job: Job, credentials: Path) -> Past:
     path = sides.inherited_path(credentials)
     if job.data.is_real and (credentials / STARTING_WEIGHTS).exists() and not path.exists():
         raise sides.lost(path)
-    return sides.past_in(credentials)
+    past = sides.past_in(credentials)
+    return past._replace(fixed=drops.fixed_in(credentials)) if job.data.findings else past
 
 
 def sides_in(folder: RunFolder) -> dict[str, Sides]:
@@ -120,26 +123,64 @@ def sides_of(job: Job, name: str, own: "OwnStudies | None", credentials: Path) -
 
 @few_full_collections()
 def open_held(
-    job: Job, name: str, secret: bytes, kept: Path
+    job: Job, name: str, secret: bytes, kept: Path, may_rebuild: bool = False
 ) -> tuple[Studies, "Fingerprint | None"]:
-    """A hospital's own studies come with the fingerprint in `kept`, and are held to it."""
+    """A hospital's own studies come with the fingerprint in `kept`, and are held to it.
+
+    If it `may_rebuild`, the studies whose drop is pending can be read, as long as all are there.
+    """
     past = past_of(job, kept.parent)._replace(secret=secret)
     if not job.data.findings:
         return open_studies(job, name, past), None
+    try:
+        fingerprint = _held(job, name, past, kept, may_rebuild)
+        if fingerprint.changes:
+            _require_some_record(job, past, kept)
+    except BadInputError as error:
+        _require_some_record(job, past, kept)
+        if past.fixed.manifest or is_passing(error) or not (made := _remade(job, name, past, kept)):
+            raise
+        past = past._replace(fixed=past.fixed._replace(manifest=made))
+        fingerprint = _held(job, name, past, kept, may_rebuild)
+    return fingerprint.guarding(fingerprint.own.studies()), fingerprint
+
+
+def _held(job: Job, name: str, past: Past, kept: Path, may_rebuild: bool = False) -> "Fingerprint":
     from splitledger.data.fingerprint import Fingerprint
     from splitledger.learning.hospital import SampleOrder
 
+    if may_rebuild and drops.pending_in(past.fixed):
+        with _unless_unusable():
+            whole = past._replace(fixed=past.fixed._replace(keeps_pending=True))
+            if (found := _held(job, name, whole, kept)).pending.isdisjoint(found.changes):
+                return found
+    own = open_own(job, name, past, is_watched=True)
+    order = SampleOrder(counted(job, name, own.studies()), name, past.secret)
+    return Fingerprint(kept, own, past.secret, order.places_in, past.fixed)
+
+
+def remade_manifest(job: Job, name: str, secret: bytes, kept: Path) -> Manifest | None:
+    """Returns the manifest of a job that has none, if the studies that it began with are there."""
+    job = as_trained(job, kept.parent)
+    return _remade(job, name, past_of(job, kept.parent)._replace(secret=secret), kept)
+
+
+def _remade(job: Job, name: str, past: Past, kept: Path) -> Manifest | None:
+    """The record of sides has the names of the job's studies, and the fingerprint checks them."""
+    if kept.exists() and past.own != Sides():
+        with _unless_unusable():
+            found = _held(job, name, past._replace(fixed=Fixed(goes_by_sides=True)), kept)
+            return None if found.changes else found.manifest()
+    return None
+
+
+@contextlib.contextmanager
+def _unless_unusable() -> Iterator[None]:
     try:
-        own = open_own(job, name, past, is_watched=True)
-        studies = own.studies()
-        order = SampleOrder(counted(job, name, studies), name, secret)
-        fingerprint = Fingerprint(kept, own, secret, order.places_in)
-        if fingerprint.changes:
-            _require_some_record(job, past, kept)
-    except BadInputError:
-        _require_some_record(job, past, kept)
-        raise
-    return fingerprint.guarding(studies), fingerprint
+        yield
+    except BadInputError as error:
+        if is_passing(error):
+            raise
 
 
 def _require_some_record(job: Job, past: Past, kept: Path) -> None:
@@ -222,7 +263,7 @@ def open_own(
     shape, code = network.packing.view_shape(network.input_shape), code_digest(job.network)
     wanted = Wanted(job.data.findings, network.task, shape, code, packing=network.packing)
     own = OwnStudies(job, name, job.scans.of(name), wanted, past, is_watched)
-    has = len(own.training)
+    has = len(own.by_place)
     if has != job.counted.get(name, has):
         raise BadInputError(f"{own.origin}: {recount_problem(has, job.counted[name])}")
     if has > MOST_TIMES_PLANNED * job.planned_of(name):

@@ -10,7 +10,7 @@ import contextlib
 import functools
 import logging
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -20,12 +20,14 @@ from splitledger.config.scans import Scans, line_for
 from splitledger.data import answers, channels, common_window, patients, repeats, sources, split
 from splitledger.data.cache import Cache, Known
 from splitledger.data.decoders import attempt, from_decoders, raise_if_passing, why
+from splitledger.data.manifest import Entry, Manifest
 from splitledger.data.own_splits import OwnSplits
 from splitledger.data.repeatable import require_repeatable
+from splitledger.data.selection import Selection
 from splitledger.data.sides import Past, Sides
 from splitledger.data.sources import Study
 from splitledger.data.wanted import Wanted
-from splitledger.errors import BadInputError, FatalError
+from splitledger.errors import BadInputError, DroppedError, FatalError
 from splitledger.learning import draws
 from splitledger.learning.studies import Batch, Floats, Identity, Indices, Studies
 from splitledger.protocol.steps import digest
@@ -47,6 +49,7 @@ class OwnStudies:
     """
 
     training: list[Study]
+    by_place: list[Study | None]  # the same, but a study that is dropped leaves a gap
     held_out: list[Study]  # for validation, until `turn_to_the_test`
 
     def __init__(
@@ -61,16 +64,17 @@ class OwnStudies:
         wanted = wanted.of(job)
         self._job, self._hospital, self._wanted = job, hospital, wanted
         self._cache = Cache(scans.cache)
-        own, inherited, secret = past or Past()
+        own, inherited, secret, _ = past = past or Past()
+        self.selection = selection = Selection(past, wanted.arithmetic)
         is_first = wanted.arithmetic >= 3 and own == Sides()
         if is_first and scans.dataset:
             require_repeatable(scans, hospital, wanted)
-        listing = sources.list_studies(scans, hospital, wanted)
+        listing = sources.list_studies(scans, hospital, wanted, selection)
         # The one model of a job reads scans with the job's window, and not with any site's own.
         may_have_own = wanted.arithmetic >= 4 and not job.network.one_model
         if may_have_own and (window := common_window.of(scans, listing, own)):
             scans = replace(scans, window=window)
-            listing = sources.list_studies(scans, hospital, wanted)
+            listing = sources.list_studies(scans, hospital, wanted, selection)
         self._scans, self.window = scans, scans.window
         self.origin, self.names = listing.origin, listing.names
         self._is_watched, self._doubts = is_watched, list[str]()
@@ -79,10 +83,10 @@ class OwnStudies:
         except BadInputError as error:
             self._refuse_unless_watched(error)
         self.known: dict[str, Known] = {}  # by the name of a study, or of one of its further views
-        self._take(listing)
-        past = Past(own.keyed(secret), inherited.keyed(secret), secret)
+        self._listing = listing = self._take(listing)
+        past = self._past = Past(own.keyed(secret), inherited.keyed(secret), secret)
         self.splits = OwnSplits(hospital, scans, listing, self.known, wanted.arithmetic, past)
-        self.training, self.held_out = self.splits.training, self.splits.held_out
+        self.training, self.held_out = self.splits.training, self._to_score(self.splits.held_out)
         self._relations = self.splits.relations
         self._check_label_names()
         for require in (repeats.require_decided, answers.require_both) if is_first else ():
@@ -91,13 +95,78 @@ class OwnStudies:
             except BadInputError as error:
                 self._refuse_unless_watched(error, "So it is trained on them as they are.")
         self.training = repeats.as_trained(self.training, scans, wanted)
+        self.by_place = [*self.training]
+        for place in sorted(selection.gone):
+            self.by_place.insert(place, None)
+        if listing.late:
+            log.warning(
+                "%s: this job ignores %d rows or items that were added after %s joined it",
+                *(self.origin, listing.late, hospital),
+            )
 
-    def _take(self, listing: sources.Listing) -> None:
-        """Decodes the listed studies, and refuses them unless each can be used."""
-        scans, wanted, self._listed = self._scans, self._wanted, listing.studies
+    @property
+    def dropped_places(self) -> frozenset[int]:
+        """Also those of the studies whose patient's ID has been corrected to a dropped one."""
+        listed = enumerate(self.by_place if self.selection.patients else ())
+        now = (at for at, study in listed if study and self.selection.is_dropped(study, self.known))
+        return self.selection.gone.union(self.selection.pending, now)
+
+    def manifest(
+        self, contents: Sequence[tuple[bytes, bytes]], earlier: Manifest | None
+    ) -> Manifest:
+        """`contents` are the fingerprint's digests of each place."""
+        listing, selection = self._listing, self.selection
+        earlier = earlier or Manifest([], [], frozenset(), listing.lengths)
+
+        def entry(study: Study, *content: bytes) -> Entry:
+            scans = (self.known[view.name] for view in study.views if view.name in self.known)
+            files = tuple(filter(None, (scan.file for scan in scans)))
+            rows = selection.marks_of_rows(listing.rows[study.name])
+            return Entry(rows, files, selection.patients_of(study, self.known), *content)
+
+        trained = {study.name for study in self.training}
+        listed = (
+            each for each in (*listing.studies, *listing.skipped) if each.name in listing.rows
+        )
+        places = enumerate(self.by_place)
+        training = [entry(s, *contents[at]) if s else earlier.training[at] for at, s in places]
+        others = [entry(study) for study in listed if study.name not in trained]
+        # A held-out study that is away may come back, and one that is dropped must stay known.
+        here = {file for each in (*training, *others) for file in each.files}
+        rows = {row for each in (*training, *others) for row in each.rows if self._scans.folder}
+        others += [
+            e for e in earlier.others if here.isdisjoint(e.files) and rows.isdisjoint(e.rows)
+        ]
+        unread = earlier.unread.union(selection.marks_of_rows(listing.unread_rows))
+        is_as_long = listing.lengths == earlier.lengths  # or only their pictures tell the items
+        return Manifest(training, others, unread, listing.lengths if is_as_long else ())
+
+    def delete_dropped_copies(self) -> None:
+        """Deletes from the cache what was decoded for a rebuild since the patients were dropped."""
+        studies = filter(None, (self.by_place[place] for place in self.dropped_places))
+        if files := {self.known[view.name].file for study in studies for view in study.views}:
+            self._cache.delete(lambda scan: scan.file in files)
+
+    def _to_score(self, studies: list[Study]) -> list[Study]:
+        if not (left := [e for e in studies if not self.selection.is_dropped(e, self.known)]):
+            raise BadInputError(f"{self.origin}: all the held-out patients have been dropped.")
+        return left
+
+    def _take(self, listing: sources.Listing) -> sources.Listing:
+        """Decodes the listed studies, and refuses them unless each can be used.
+
+        Returns them without those whose headers turn out to name a dropped patient.
+        """
+        scans, wanted, selection = self._scans, self._wanted, self.selection
         views = [view for study in listing.studies for view in study.views]
         new = [view for view in views if view.name not in self.known]
         problems = [*listing.problems, *self._decode_all(new, in_parallel=scans.folder is not None)]
+        left_out = {
+            study.name: listing.rows.get(study.name, ())
+            for study in (listing.studies if selection.patients else ())
+            if selection.leaves_out(selection.patients_of(study, self.known), study.split)
+        }
+        self._listed = [study for study in listing.studies if study.name not in left_out]
         if not problems and wanted.arithmetic >= 2 and wanted.shape[0] == channels.COLOURS:
             problems += channels.lacking({s.name: s.has_separate_channels() for s in views})
         if problems:
@@ -107,6 +176,8 @@ class OwnStudies:
             )
         if wanted.arithmetic >= 2 and (nameless := self.patients_warning()):
             raise BadInputError(nameless)
+        unread = [*listing.unread_rows, *(row for rows in left_out.values() for row in rows)]
+        return listing._replace(studies=self._listed, unread_rows=unread)
 
     def turn_to_the_test(self) -> None:
         """Reads the test studies, which then take the place of the held-out ones."""
@@ -121,14 +192,13 @@ class OwnStudies:
                 "mark them `test` in the column that `scans.split` names, or as a third `Dataset`. "
                 "Let `scans.only` keep them. For the next job, `scans.test_share` can draw some."
             )
-        self.held_out = test
+        self.held_out = self._to_score(test)
 
     def _marked_for_the_test(self) -> list[Study]:
-        every = self._wanted._replace(skipped=())
-        listing = sources.list_studies(self._scans, self._hospital, every)
+        every, selection = self._wanted._replace(skipped=()), self.selection.for_the_test()
+        listing = sources.list_studies(self._scans, self._hospital, every, selection)
         require_understood(listing, self._scans)
-        self._take(listing)
-        test, self._relations = self.splits.marked_test(listing)
+        test, self._relations = self.splits.marked_test(self._take(listing))
         if words := repeats.warning(self.origin, test, self._scans):
             log.warning("Warning: %s", words)
         return test
@@ -136,10 +206,10 @@ class OwnStudies:
     def studies(self) -> Studies:
         return Studies(
             findings=self._job.data.findings,
-            training=functools.partial(self._read, self.training),
+            training=functools.partial(self._read, self.by_place),
             held_out=functools.partial(self._read, self.held_out),
             held_out_count=len(self.held_out),
-            training_count=len(self.training),
+            training_count=len(self.by_place),
             identify_held_out=functools.partial(self.identify, self.held_out),
             is_by_place=any(each.is_by_place for each in self.training),
         )
@@ -151,7 +221,7 @@ class OwnStudies:
         """
         newest = self._wanted._replace(is_for_a_test=True, needs_splits=False)
         try:
-            listing = sources.list_studies(self._scans, self._hospital, newest)
+            listing = sources.list_studies(self._scans, self._hospital, newest, self.selection)
             require_understood(listing, self._scans)
             labels = {_views_of(study): study.labels for study in listing.studies}
             if lost := [each.name for each in self.held_out if _views_of(each) not in labels]:
@@ -177,7 +247,10 @@ class OwnStudies:
 
         scored = digest(b"".join(sorted(map(content, self.held_out))))
         window = (self.window or ()) if self._scans.folder else None
-        return replace(self.splits.sides(), scored=scored, window=window)
+        now = self.splits.sides()
+        # The weights have been trained on a dropped study, whatever becomes of that study.
+        trained = now.trained | self._past.own.trained if self.selection.gone else now.trained
+        return replace(now, trained=trained, scored=scored, window=window)
 
     def warnings(self) -> list[str]:
         usual = *self._doubts, self.patients_warning(), self.names_warning()
@@ -288,14 +361,22 @@ class OwnStudies:
                 yield f"{study.name}: {found}"
             else:
                 scan, self.known[study.name] = found
-                self._cache.write(self._key(study), stamp, scan, self.known[study.name])
+                marks = self.selection.marks_in(found[1]) if self.selection.patients else ()
+                if not self.selection.leaves_out(marks, study.split):
+                    self._cache.write(self._key(study), stamp, scan, self.known[study.name])
             if time.monotonic() - said_s > _SAY_EVERY_S:
                 said_s = time.monotonic()
                 # A warning, so that `preflight` and `run`, which keep no log, show it too.
                 log.warning("read %d of %d scans", len(self.known), total)
 
-    def _read(self, studies: list[Study], indices: Indices) -> Batch:
-        chosen = [studies[index] for index in indices]
+    def _read(self, studies: Sequence[Study | None], indices: Indices) -> Batch:
+        if len(chosen := [study for at in indices if (study := studies[at])]) < len(indices):
+            raise DroppedError(
+                f"{self.origin}: a saved step must be computed again, but it has read a patient "
+                "who has since been dropped, and whose studies are gone. Restore a later copy of "
+                "this hospital's mirror or state folder. Or put that patient's rows and files "
+                "back until `splitledger drop` says that they may be deleted."
+            )
         pairs = [self._wanted.pair(each, [*map(self._scan, each.views)]) for each in chosen]
         return Batch(*map(np.stack, zip(*pairs, strict=True)))
 

@@ -17,6 +17,7 @@ from typing import Literal, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from splitledger.data.manifest import Fixed
 from splitledger.errors import BadInputError
 from splitledger.protocol.steps import digest, private_digest
 from splitledger.storage.files import write_durably
@@ -88,6 +89,7 @@ class Past(NamedTuple):
     own: Sides = Sides()  # empty until the hospital has joined the run
     inherited: Sides = Sides()
     secret: bytes = b""  # the hospital's. It is needed to read a keyed record, and to write one.
+    fixed: Fixed = Fixed()
 
 
 def keyed(secret: bytes, mark: Mark) -> Mark:

@@ -22,7 +22,10 @@ from splitledger.data.doubts import Doubts
 from splitledger.data.names import Names
 from splitledger.data.own_datasets import datasets, field_of
 from splitledger.data.scan_folder import Found, ScanFolder
+from splitledger.data.selection import ItemKey, Selection
 from splitledger.data.sheets import Row
+from splitledger.data.sides import Past
+from splitledger.data.spreadsheets import restored
 from splitledger.data.tables import Table
 from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError
@@ -91,6 +94,10 @@ class Listing(NamedTuple):
     doubtful_marks: Sequence[str] = ()  # in each column of `Wanted.by`: see `cells.doubtful_marks`
     skipped: Sequence[Study] = ()  # of `Wanted.skipped`, without their labels and scans
     left_out: Sequence[Study] = ()  # likewise, the rows that are unchosen or missing, with a split
+    rows: Mapping[str, Sequence[str]] = {}  # by study, the file that each of its rows names
+    unread_rows: Sequence[str] = ()  # the same for the rows of no study
+    lengths: tuple[int, ...] = ()  # of the `Dataset`s that a job reads
+    late: int = 0  # rows or items, which were added after the job fixed its list
 
 
 def packed(
@@ -105,21 +112,28 @@ def packed(
     return packing.pack(scans, values, shape)
 
 
-def list_studies(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
-    return list_folder(scans, wanted) if scans.folder else list_dataset(scans, hospital, wanted)
+def list_studies(
+    scans: Scans, hospital: str, wanted: Wanted, selection: Selection | None = None
+) -> Listing:
+    if scans.folder:
+        return list_folder(scans, wanted, selection)
+    return list_dataset(scans, hospital, wanted, selection)
 
 
-def list_folder(scans: Scans, wanted: Wanted) -> Listing:
+def list_folder(scans: Scans, wanted: Wanted, selection: Selection | None = None) -> Listing:
     """In the order of the files' names, so that sorting the rows changes nothing."""
     arithmetic, most = wanted.arithmetic_of_labels, wanted.packing.views
-    table = Table(scans, wanted)
+    selection = selection or Selection(Past(), arithmetic)
     folder = ScanFolder(Path(str(scans.folder)), arithmetic)
+    table = _selected_table(scans, wanted, selection, folder)
     files: dict[str, tuple[Path | None, list[Row]]] = {}
     lines: dict[str, int] = {}  # of each file's last row
     studies, problems, skipped = [], list[tuple[int, str]](), 0
     found: list[tuple[int, Row, Found | None, object]] = []
     spellings: dict[object, str] = {}  # the first of each file's, in the alphabet
     for line, row in table.rows:
+        if selection.was_unread(row[table.file_column]) and not _is_a_test(row, table, selection):
+            continue
         try:
             file = folder.find(name := row[table.file_column])
         except ValueError as error:
@@ -157,8 +171,13 @@ def list_folder(scans: Scans, wanted: Wanted) -> Listing:
             problems.append((lines[name], f"{name}: {error}"))
     for study in _of_nobody(by_study, table, most) if arithmetic >= 3 and most > 1 else ():
         problems += [(lines[name], f"{name}: {_WHOSE_STUDY}") for name in by_study.pop(study)]
+    rows_of: dict[str, list[str]] = {}
     for own in by_study.values():
         name, views = min(own), []
+        rows_of[name] = [row[table.file_column] for each in own for row in files[each][1]]
+        if not (selection.is_in_sides(name) or _is_marked_test(own[name], table)):
+            del rows_of[name]
+            continue
         table.doubts.study = f"line {lines[name]}, {name}"
         try:
             row = table.merged([*own.values()], "study")
@@ -193,7 +212,48 @@ def list_folder(scans: Scans, wanted: Wanted) -> Listing:
     doubts = [*dict.fromkeys(table.doubts.noted)]
     marks = [*map(table.doubtful_marks, table.subgroup_columns)]
     listing = Listing(str(table.path), studies, every, table.names, table.unchosen_rows, doubts)
-    return listing._replace(doubtful_marks=marks, skipped=unread, left_out=left_out)
+    listing = listing._replace(doubtful_marks=marks, skipped=unread, left_out=left_out)
+    unread_rows = sorted({*table.files}.difference(*rows_of.values()))
+    return listing._replace(rows=rows_of, unread_rows=unread_rows, late=table.late_rows)
+
+
+def _selected_table(
+    scans: Scans, wanted: Wanted, selection: Selection, folder: ScanFolder
+) -> Table:
+    """Returns the table without its late rows, and without those of the dropped patients."""
+    late = set[str]()
+
+    def digest_of(file: str) -> bytes | None:
+        with contextlib.suppress(ValueError, PermissionError):
+            return _digest_file(found.path) if (found := folder.find(file)) else None
+        return None
+
+    def late_among(files: list[str]) -> tuple[set[str], bool]:
+        found, is_whole = selection.late_among(files, lambda file: digest_of(restored(file)))
+        late.update(found, map(restored, found))
+        return (set(), False) if selection.reads_the_test else (found, is_whole)
+
+    def is_unwanted(row: Row) -> bool:
+        file = row[table.file_column]
+        if selection.has_dropped_row(file) or (file in late and not _is_marked_test(row, table)):
+            return True
+        with contextlib.suppress(ValueError):  # which is raised again if the row is read
+            marks = selection.marks_of(table.patient(row, file))
+            return selection.leaves_out(marks, "test" if _is_marked_test(row, table) else None)
+        return False
+
+    table = Table(scans, wanted, late_among)
+    if selection.patients or selection.gone or selection.reads_the_test:
+        table.forget(is_unwanted)
+    return table
+
+
+def _is_marked_test(row: Row, table: Table) -> bool:
+    return table.splits.as_far_as_said(row, may_be_empty=False) == "test"
+
+
+def _is_a_test(row: Row, table: Table, selection: Selection) -> bool:
+    return selection.reads_the_test and _is_marked_test(row, table)
 
 
 def _left_out(table: Table, folder: ScanFolder, kept: list[Row]) -> Iterator[Study]:
@@ -357,7 +417,10 @@ def _files_at(path: Path) -> list[Path]:
     return sorted(filter(Path.is_file, path.iterdir())) if path.is_dir() else []
 
 
-def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
+def list_dataset(
+    scans: Scans, hospital: str, wanted: Wanted, selection: Selection | None = None
+) -> Listing:
+    selection = selection or Selection(Past(), wanted.arithmetic)
     origin = f"`scans.dataset` ({scans.dataset})"
     identifiers.require_none(origin, wanted.findings, scans)
     names = Names(scans, wanted)
@@ -366,14 +429,22 @@ def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
     for kind, split, dataset in (each for each in made if each[1] in wanted.skipped):
         names_of_items = (f"{kind} {index}" for index in range(len(dataset)))
         unread += (Study(name, _NO_LABELS, split, _not_to_be_read, None) for name in names_of_items)
+    fixed = [each for each in made if each[1] != "test" or wanted.arithmetic < 4]
+    lengths = tuple(len(dataset) for *_, dataset in fixed)
+    chosen = selection.items_among(lengths, functools.partial(_items_in, fixed, scans, wanted))
     for kind, split, dataset in (made := [each for each in made if each[1] not in wanted.skipped]):
+        is_fixed = any(kind == each[0] for each in fixed)
         for index in range(len(dataset)):
             name = doubts.study = f"{kind} {index}"
+            if is_fixed and not (selection.is_in_sides(name) if chosen is None else name in chosen):
+                continue
             try:
                 item = dataset[index]
+                patient = _patient_of(item, scans.patient_column, wanted.arithmetic_of_labels)
+                if selection.leaves_out(selection.marks_of([patient]), split):
+                    continue
                 labels, is_by_place = _labels_of(item, wanted, names, doubts)
                 study, *further = _views_in(name, dataset, index, item, wanted)
-                patient = _patient_of(item, scans.patient_column, wanted.arithmetic_of_labels)
                 given = (np.asarray(field_of(item, key)).item() for key in wanted.by)
                 cells = tuple("" if each is None or each != each else str(each) for each in given)
                 study = study._replace(labels=labels, is_by_place=is_by_place, subgroups=cells)
@@ -393,7 +464,28 @@ def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
         whole = (each for each in studies if each.labels.shape == (len(wanted.findings),))
         said = ((str(float(each.labels[place])), each.patient or each.name) for each in whole)
         identifiers.require_no_serial_numbers(origin, finding, said, scans)
-    return Listing(origin, studies, problems, names, doubts=doubts.noted, skipped=unread)
+    listing = Listing(origin, studies, problems, names, doubts=doubts.noted, skipped=unread)
+    rows = {each.name: [each.name] for each in studies}
+    late = 0 if chosen is None or selection.gone else sum(lengths) - len(chosen)
+    return listing._replace(rows=rows, lengths=lengths, late=late)
+
+
+def _items_in(
+    made: list[tuple[str, Split | None, Any]], scans: Scans, wanted: Wanted
+) -> dict[str, ItemKey]:
+    items: dict[str, ItemKey] = {}
+    for kind, _, dataset in made:
+        for index in range(len(dataset)):
+            try:
+                picture = digest_first_view(
+                    item := dataset[index], wanted.shape, wanted.packing.views
+                )
+                patient = _patient_of(item, scans.patient_column, wanted.arithmetic_of_labels)
+                items[f"{kind} {index}"] = picture, patient
+            except Exception as error:  # which is said if the item turns out to be the job's
+                raise_if_passing(error)
+                items[f"{kind} {index}"] = None, ""
+    return items
 
 
 def digest_first_view(item: Any, shape: Shape, views: int) -> bytes:

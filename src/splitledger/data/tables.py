@@ -36,11 +36,16 @@ _DIGITS_OF_A_COUNT = 3
 _UID = re.compile(r"\d+(\.\d+){4,}")
 _STUDY_FOLDER = re.compile(r"(?:.*/)?study[_-]?\d+/", re.IGNORECASE)  # likewise
 
+# Given each row's file: those to pass over, and whether any malformed line can be passed over too.
+LateAmong = Callable[[list[str]], tuple[set[str], bool]]
+
 
 class Table:
     """Raises `BadInputError` if it lacks a column. A bad cell raises `ValueError`, with its fix."""
 
-    def __init__(self, scans: Scans, wanted: Wanted) -> None:
+    def __init__(
+        self, scans: Scans, wanted: Wanted, late_among: LateAmong = lambda files: (set(), False)
+    ) -> None:
         findings, task, by, packing = wanted.findings, wanted.task, wanted.by, wanted.packing
         arithmetic = wanted.arithmetic_of_labels
         self.path = Path(scans.labels or Path(str(scans.folder), "labels.csv"))
@@ -56,7 +61,10 @@ class Table:
                 self.problems.append(f"line {line}: {row}")
             else:
                 self.rows.append((line, row))
-        every = self.rows
+        late, is_whole = late_among([row[self.file_column] for _, row in self.rows])
+        every = [(line, row) for line, row in self.rows if row[self.file_column] not in late]
+        self.late_rows = len(self.rows) - len(every) + is_whole * len(self.problems)
+        self.problems = [] if is_whole else self.problems
         only = scans.only or {}
         self.rows = filters.chosen(self._sheet, every, only, self.file_column, arithmetic)
         self.unchosen_rows = len(every) - len(self.rows)
@@ -99,11 +107,24 @@ class Table:
         if arithmetic >= 2:
             self._restore_text(self.file_column, self.patient_column, self.mask_column)
         self._number = functools.lru_cache(4096)(self._number_in)
+        chosen = self._cells  # even those that `forget` takes out
         self.doubtful_marks = functools.cache(
             lambda column: cells.doubtful_marks(
-                {row[column] for row in self._cells}, self._sheet.may_group_by_points
+                {row[column] for row in chosen}, self._sheet.may_group_by_points
             )
         )
+
+    def forget(self, is_unwanted: Callable[[Row], bool]) -> None:
+        """Takes rows out that have helped to show what the columns mean, but are no job's study."""
+        if unwanted := {id(row) for row in self._every if is_unwanted(row)}:
+            self.rows = [(line, row) for line, row in self.rows if id(row) not in unwanted]
+            self._cells = [row for _, row in self.rows]
+            self._every = [row for row in self._every if id(row) not in unwanted]
+
+    @property
+    def files(self) -> list[str]:
+        """What each row has for its file, also if it is unchosen."""
+        return [row[self.file_column] for row in self._every]
 
     def labels(self, row: Row) -> Floats:
         """Returns the study's labels, in the order of the job's findings."""

@@ -10,6 +10,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import os
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -23,7 +24,8 @@ from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig, load_node, read_node
 from splitledger.config.policy import ACCEPT_KNOWN_BOTTOM, Policy
 from splitledger.config.timing import LOOK_S
-from splitledger.errors import AgainstPolicyError, BadInputError
+from splitledger.data import drops
+from splitledger.errors import AgainstPolicyError, BadInputError, NewDropError
 from splitledger.hospital import origins
 from splitledger.hospital.label_consent import began_unasked, label_refusal
 from splitledger.hospital.origins import Origin
@@ -42,7 +44,10 @@ _SENT, _SPENT = "sent", "spent"  # likewise, for each job: something of its scan
 
 
 class Gate:
-    """Making one checks the code's digest, so do that before any of the job's code is imported."""
+    """Making one checks the code's digest, so do that before any of the job's code is imported.
+
+    Make it before the studies are read, too, as it notices only the drops that come later.
+    """
 
     def __init__(self, config: NodeConfig, job: Job) -> None:
         from splitledger.learning.network.approval import require_code
@@ -53,6 +58,8 @@ class Gate:
         self._kit = kit_of(config)
         self._withdrawal = _withdrawal_path(self._kit, config.run)
         self._stamp: object = None  # of the node file, when it was last read
+        self._drops = self._own.enrolment / drops.FOLDER
+        self._dropped = self._lists_of_the_dropped()
         self._traces: set[str] = set()
         self._passed: set[tuple[Policy | None, bool]] = set()
 
@@ -67,6 +74,7 @@ class Gate:
                 "This hospital has declined this job, so nothing of its studies leaves in it. To "
                 "use its model, ask the operator for the trunk, and give that to `export --trunk`."
             )
+        self.require_no_new_drop()
         if (case := (self._config.policy, with_labels)) in self._passed:
             return
         config, job, kit = self._config, self._job, self._kit
@@ -79,6 +87,19 @@ class Gate:
         require_terms(config, chain, with_labels)
         require_secret_bottoms(config, chain)
         self._passed.add(case)
+
+    def require_no_new_drop(self) -> None:
+        if self._lists_of_the_dropped() - self._dropped:
+            raise NewDropError(
+                "This hospital has just dropped patients, so nothing more of its studies leaves. "
+                "Run this command again."
+            )
+
+    def _lists_of_the_dropped(self) -> set[str]:
+        """This comes before every message, and so it makes no `Path`."""
+        with contextlib.suppress(FileNotFoundError):
+            return {name for name in os.listdir(self._drops) if "." not in name}  # noqa: PTH208
+        return set()
 
     def leave_trace(self, what: str) -> None:
         """Leaves a trace of the job that outlasts its folder, and a restore of the servers."""

@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from splitledger.config.folder import STARTING_WEIGHTS
-from splitledger.data import sides
+from splitledger.data import drops, manifest, sides
 from splitledger.errors import BadInputError
 from splitledger.hospital.metrics import merged_spares
 from splitledger.identity.credentials import Credentials, write_private
@@ -25,7 +25,12 @@ from splitledger.storage.files import files_in, read_from_disk, read_line, with_
 
 log = logging.getLogger(__name__)
 
-RECORDS = sides.inherited_path(Path()).name, sides.own_path(Path()).name
+RECORDS = (
+    sides.inherited_path(Path()).name,
+    sides.own_path(Path()).name,
+    manifest.NAME,
+    drops.REPLACED,
+)
 SCORES, CENSUS, _START_DIGEST = "scores.jsonl", "studies-census", "start-digest"
 SHARED_EVALUATION = "shared-evaluation"  # begins the names of those that `serve` keeps, to repeat
 # The starting weights are refused without their record, so they come last.
@@ -107,5 +112,9 @@ class JobRecordFiles:
             own = path.read_bytes() if path.exists() else b""
             if (both := merged_spares(data, own)) != own:
                 write_private(path, both)
+        elif name == drops.REPLACED and (own_record := await self.read(name)):
+            ours, theirs = (manifest.decoded(path, e, drops.Replaced) for e in (own_record, data))
+            if theirs.places > ours.places:  # as the credentials are from an older backup
+                write_private(path, data)
         elif await self.lacks(name) and await self.read(name) != data:
             write_private(path, data)

@@ -19,7 +19,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import MIRROR_EVERY_S, RETRY_AT_ONCE_S, SCRUB_S
 from splitledger.errors import FatalError, StartAgainError
-from splitledger.hospital import rewinds
+from splitledger.hospital import dropping, rewinds
 from splitledger.hospital.aftermath import ask_the_log, mend_history
 from splitledger.hospital.job_records import SCORES, JobRecordFiles, key_records
 from splitledger.hospital.metrics import mend_scores
@@ -61,6 +61,8 @@ async def records_of(
             await records.write(whole)
         if is_new and (count := rewinds.noted(config)):
             await records.write([(REWINDS, count, b"rewound")])
+        if kept := dropping.rows_to_restore(config, records):
+            await records.write(kept)
         try:
             yield records
         except Exception as error:

@@ -9,9 +9,12 @@ import functools
 import logging
 from pathlib import Path
 
+from splitledger.concurrency import both
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import MIRROR_EVERY_S
+from splitledger.data import drops
 from splitledger.hospital.copies import Seals
+from splitledger.hospital.dropping import spread_lists
 from splitledger.hospital.job_records import OF_THE_STUDIES, JobRecordFiles, matching
 from splitledger.hospital.keeping import first_look, mirror_of
 from splitledger.identity.credentials import Credentials
@@ -23,7 +26,7 @@ _READING_TURNS = 75  # for one job record, as the starting weights may be large 
 
 
 async def take_back_lost_job_records(config: NodeConfig) -> None:
-    names = await first_look(config)
+    names, _ = await both(first_look(config), spread_lists(config))
     if not (files := mirror_of(config)):
         return
     own = Credentials(Path(config.credentials))
@@ -32,7 +35,8 @@ async def take_back_lost_job_records(config: NodeConfig) -> None:
     try:
         for name in matching(OF_THE_STUDIES, names):
             async with asyncio.timeout(_READING_TURNS * MIRROR_EVERY_S):
-                if await job_records.lacks(name) and (data := await seals.read(files, name)):
+                may_be_old = name == drops.REPLACED or await job_records.lacks(name)
+                if may_be_old and (data := await seals.read(files, name)):
                     await job_records.take_back(name, data)
     except OSError as error:
         log.warning("starts without its mirror: %s", str(error) or "it does not answer")

@@ -24,6 +24,7 @@ from splitledger.config.policy import Policy
 from splitledger.config.timing import ANSWER_S, FOLLOW_APART_S, NO_NEWS_S
 from splitledger.errors import (
     ClosedError,
+    DroppedError,
     FatalError,
     FencedError,
     LostPartError,
@@ -114,6 +115,8 @@ class HospitalPorts:
     require_consent: Callable[[Batches], None] = lambda saved: None
     # Is told which batches are saved, once that is certain and before a step is submitted.
     accept_studies: Callable[[Batches], None] = lambda saved: None
+    # If patients were dropped, it is told the same, once a checkpoint has all those batches.
+    take_drop: Callable[[Batches], None] | None = None
     mirror: MirrorFiles | None = None
     job_records: JobRecords | None = None
     # Raises if this batch has a study that has changed, and that is not accepted yet.
@@ -316,6 +319,10 @@ class Hospital:
         while not self._has_joined:
             await self._join(self.state.incarnation)
         self._ports.accept_studies(self.state.batches)
+        if self._ports.take_drop:
+            self._store.is_checkpoint_wanted = True
+            await self._changed.until(lambda: self._store.checkpointed_steps == self.state.applied)
+            self._ports.take_drop(self.state.batches)
         await race(
             self._submit(),
             self._tell_of_a_pause(),
@@ -633,7 +640,7 @@ class Hospital:
             await self._report_ahead()  # a rebuild is long, and may turn out to be impossible
         try:
             gradient = await self._rebuilder.recompute(save, lost)
-        except LostVersionError:
+        except (LostVersionError, DroppedError):
             await self._in_attendance(self._mirror.consult())
             await go_on_from_a_start(self._store, self._ports.records, self._home)
             raise
@@ -679,7 +686,7 @@ class Hospital:
                 async with self._rebuilder:
                     is_made = self._changed.until(lambda: store.last_snapshot >= snapshot)
                     await race(self._follow(), is_made)
-        except LostVersionError as error:  # and it can train on all the same
+        except (LostVersionError, DroppedError) as error:  # and it can train on all the same
             log.warning("cannot make its part of snapshot %d again. %s", snapshot, error)
         self._parts.note_all_kept()  # it may have been stopped halfway through a later snapshot
         self._is_caught_up = False

@@ -28,10 +28,12 @@ from splitledger.data.opening import (
 from splitledger.errors import (
     BadInputError,
     FatalError,
+    NewDropError,
     OtherTermsError,
     StartAgainError,
     is_passing,
 )
+from splitledger.hospital import dropping
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.gate import Gate
 from splitledger.hospital.history_file import HistoryWriter
@@ -91,7 +93,7 @@ async def run_hospital(
     try:
         await _take_part(config, metrics_file, has_ended, turn, only_rebuilds, checks_log)
     except (BadInputError, OtherResultError, OtherStudiesError, OtherTermsError) as error:
-        if is_passing(error) or not (config.mirror or has_ended):
+        if is_passing(error) or isinstance(error, NewDropError) or not (config.mirror or has_ended):
             raise
         if not await keep_model(config):
             if has_ended and config.scans and isinstance(error, BadInputError | OtherStudiesError):
@@ -123,7 +125,9 @@ async def _take_part(
         log.warning("this job keeps the `scans.window` that it began with, and not the node file's")
         job = trained
     check_in_child(job, len(findings_of(job, config.name)), config.name, config.threads)
-    studies, fingerprint = open_held(job, config.name, secret, credentials.studies)
+    studies, fingerprint = open_held(
+        job, config.name, secret, credentials.studies, may_rebuild=True
+    )
     job = counted(job, config.name, studies)
     if fingerprint:
         if (
@@ -149,6 +153,8 @@ async def _take_part(
     def require_consent(saved: Batches) -> None:
         if not has_ended:  # or it would send only what it has sent before
             require_whole_protection(job, config, studies, saved.saved)
+        if fingerprint and not (saved.saved or fingerprint.is_kept):
+            fingerprint.fix_the_list()  # as the log may take its count, and this process then die
 
     def accept_studies(saved: Batches) -> None:
         if has_ended and saved.left:  # `serve` has not asked whether the site still consents
@@ -204,8 +210,15 @@ async def _take_part(
         # New at each start: a thread in which oneDNN once lacked memory never makes a kernel again.
         passes = ThreadWorkers(config.threads, "passes", niceness)
         updates = ThreadWorkers(1, "updates")
-        if in_flight == job.in_flight_of(config.name):  # or else its memory is short
-            model.reading.later = passes.unawaited()
+        is_dropping = bool(fingerprint and fingerprint.pending)
+        later = passes.unawaited() if in_flight == job.in_flight_of(config.name) else None
+        model.reading.later = None if is_dropping else later  # or it could hold a dropped study
+
+        def take_drop(saved: Batches) -> None:
+            assert fingerprint
+            fingerprint.replace_pending(saved, lambda: dropping.kept_of(config, records))
+            model.reading.later = later
+
         with (
             links_of(config, credentials, servers) as network,
             closing(HistoryWriter(config.history_path, waits)) as history,
@@ -225,6 +238,7 @@ async def _take_part(
             ports = replace(ports, require_consent=require_consent)
             ports = replace(ports, in_flight=in_flight, checks_log=checks_log)
             ports = replace(ports, note_resting=lambda: tell_parent(Flag.RESTING))
+            ports = replace(ports, take_drop=take_drop if is_dropping else None)
             if job.data.is_real:
                 ports = replace(ports, knows_its_studies=knows_its_studies)
             if fingerprint:
@@ -251,6 +265,7 @@ async def _take_part(
             work = [own_work, keep_up(network, waits, hospital.boundary.revoked)]
             if fingerprint:
                 work.append(fingerprint.keep_noting(saved, job.batches_of(config.name)))
+                work.append(dropping.keep_watching(config, gate))
             if metrics_file:
                 from splitledger.hospital.gauges import Gauges  # Prometheus is slow to import
 
@@ -267,6 +282,8 @@ async def _take_part(
             await race(*work)
             if fingerprint and fingerprint.changes and not only_rebuilds:
                 fingerprint.accept(saved)  # one that has finished does not join again
+            if fingerprint and fingerprint.pending and not only_rebuilds:
+                take_drop(saved)  # likewise
             if not sides.read(sides.own_path(credentials.folder)):
                 note_sides()  # it was lost, and one that has finished does not join again
             log.info("its work is done, and its part of the final snapshot is stored")

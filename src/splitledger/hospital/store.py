@@ -9,6 +9,7 @@ the job's epochs call for: see `scoring.py`.
 """
 
 import contextlib
+import itertools
 from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
@@ -28,6 +29,7 @@ STARTS, RESUMES, REWOUND = "starts", "resumes", "rewound"  # see `starts.py`
 RESTORED = "restored"  # likewise
 STARTING_POINTS = STARTS, RESUMES, RESTORED, REWOUND
 REWINDS = "rewinds"  # see `rewinds.py`
+BEFORE_DROP = "before-drop"  # by the facts heard: see `dropping.py`
 WAIVERS = "waivers"  # says whether the log may have a waiver of this hospital in force
 DOUBTED = "doubted"  # by snapshot: the older parts that were found damaged
 CHECKED_AT_START = 8  # snapshots. The older ones are checked beside training.
@@ -182,7 +184,11 @@ class Store:
     def _before(self, snapshot: int) -> HospitalState:
         kept = [key for table, key in self._records.listed() if table == "snapshots"]
         earlier = filter(None, (self.checkpoint_at(key) for key in kept[::-1] if key < snapshot))
-        return next(earlier, None) or self._seed()
+        # The steps before a drop cannot be computed again.
+        drops = (self._read(*key) for key in self._records.listed() if key[0] == BEFORE_DROP)
+        dropped = (msgspec.msgpack.decode(each, type=HospitalState) for each in drops if each)
+        starts = [*itertools.islice(earlier, 1), *(e for e in dropped if snapshot not in e.parts)]
+        return max(starts, key=lambda each: each.heard, default=None) or self._seed()
 
     def _read(self, table: str, key: int) -> bytes | None:
         """For what can be made again, so that its damage costs no other record."""

@@ -16,7 +16,7 @@ import ssl
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Any
 
 import msgspec
 from cryptography import x509
@@ -24,7 +24,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from splitledger.config.folder import STARTING_WEIGHTS
+from splitledger.config.folder import STARTING_WEIGHTS, OfJob, job_of
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError, ExpiredError
 from splitledger.identity.certificates import PEM, Certificate, subject
@@ -44,11 +44,6 @@ RENEW = (
 )
 
 
-class _OfJob(msgspec.Struct):
-    job: Annotated[str, msgspec.Meta(min_length=1)]  # in a file, as the first job has none
-    enrolment: str  # relative to the job's own folder of credentials
-
-
 @dataclass(frozen=True)
 class Credentials:
     """A node's folder of keys. It is kept apart from the state folder, and outlasts it."""
@@ -58,22 +53,14 @@ class Credentials:
     def for_job(self, job: str, folder: Path) -> "Credentials":
         """Makes the folder of a later job's credentials."""
         way_back = os.path.relpath(self.enrolment, make_folder(folder))
-        path, content = folder / "job.json", msgspec.json.encode(_OfJob(job, way_back))
+        path, content = folder / "job.json", msgspec.json.encode(OfJob(job, way_back))
         if not path.exists() or path.read_bytes() != content:
             write_private(path, content)
         return Credentials(folder)
 
     @functools.cached_property
-    def _of_job(self) -> _OfJob:
-        try:
-            return msgspec.json.decode((self.folder / "job.json").read_bytes(), type=_OfJob)
-        except (FileNotFoundError, NotADirectoryError):
-            return _OfJob("", ".")
-        except msgspec.DecodeError:
-            raise BadInputError(
-                f"{self.folder / 'job.json'} is damaged. Start `splitledger serve` again, or run "
-                "`splitledger jobs`, to recreate the file."
-            ) from None
+    def _of_job(self) -> OfJob:
+        return job_of(self.folder)
 
     @property
     def job(self) -> str:

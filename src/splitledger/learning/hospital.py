@@ -122,14 +122,18 @@ class BottomAndHead:
         return self._as_trained(self._true(batch), batch)
 
     def _true(self, batch: int) -> Batch:
-        return self._studies.training(self._order.places_in(batch))
+        return self._studies.training(self._places_read(batch))
+
+    def _places_read(self, batch: int) -> Indices:
+        places, read = self._order.places_in(batch), self._studies.places_read
+        return read(batch, places) if read else places
 
     def _as_trained(self, true: Batch, batch: int) -> Batch:
         labels = true.labels
         if self._protection:
             # By the first view alone, so that a job with other variables gets no new answers.
             keyed = true._replace(scans=self._network.packing.views_in(true.scans)[:, 0])
-            labels = self._protection.answers(keyed, self._order.places_in(batch))
+            labels = self._protection.answers(keyed, self._places_read(batch))
         scans = self._noisy(true.scans)
         if (augment := self._network.augment) is None:
             return Batch(scans, labels)

@@ -70,6 +70,8 @@ class Studies:
     identify_held_out: Callable[[], list[Identity]] | None = None
     is_by_place: bool = False  # so a job may call the labels what it likes
     census: Callable[[], Census] | None = None
+    # Given a batch and its places, those to read, if others stand in for dropped patients' studies.
+    places_read: Callable[[int, Indices], Indices] | None = None
 
     @property
     def noise_names(self) -> tuple[str, ...]:

@@ -16,7 +16,8 @@ from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.config.policy import Policy
-from splitledger.data import sides
+from splitledger.data import drops, sides
+from splitledger.data.manifest import Fixed
 from splitledger.data.opening import inherited_sides, past_of, pictures_in, sides_in
 from splitledger.data.sides import Past, Sides
 from splitledger.errors import BadInputError
@@ -78,7 +79,7 @@ def inherited_by(job: Job) -> dict[str, Sides]:
 
 def with_secret(past: Past, credentials: Path) -> Past:
     """Returns the records with the secret in that folder, if they cannot be read without it."""
-    is_needed = past.own.needs_secret or past.inherited.needs_secret
+    is_needed = past.own.needs_secret or past.inherited.needs_secret or past.fixed != Fixed()
     return past._replace(secret=Credentials(credentials).secret()) if is_needed else past
 
 
@@ -86,7 +87,10 @@ def first_past(job: Job, name: str, inherited: dict[str, Sides]) -> Past:
     """Returns a hospital's past in a job on one machine that has not begun."""
     past = Past(inherited=inherited.get(name, Sides()))
     earlier = job.start and RunFolder(Path(job.start.run))
-    return with_secret(past, earlier.credentials(name)) if earlier else past
+    if not earlier:
+        return past
+    dropped = Fixed(patients=drops.patients_in(credentials := earlier.credentials(name)))
+    return with_secret(past._replace(fixed=dropped), credentials)
 
 
 def past_at(folder: RunFolder, config: NodeConfig, job: Job) -> Past:

@@ -22,7 +22,10 @@ from splitledger.audit.models import open_as_trained, open_trunk, train_step
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
+from splitledger.data import drops
+from splitledger.data.manifest import Fixed
 from splitledger.data.opening import counted, open_studies
+from splitledger.data.sides import Past
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
 from splitledger.learning import draws
@@ -106,17 +109,20 @@ def victims_in(source: Path, name: str | None, steps: int) -> tuple[str, list[Vi
             )
         job, name = node.own_job(), node.name
         require_approved(job, node.policy)
+        own = Credentials(Path(node.credentials))
+        dropped = drops.patients_in(own.folder)
+        past = Past(secret=own.secret(), fixed=Fixed(patients=dropped)) if dropped else None
     else:
-        job = load_approved_job(source)
-    victim = rehearse(job, name, steps)
+        job, past = load_approved_job(source), None
+    victim = rehearse(job, name, steps, past)
     return "a rehearsal on one site's studies, in which nothing left this machine", [victim]
 
 
-def rehearse(job: Job, name: str | None, steps: int) -> Victim:
+def rehearse(job: Job, name: str | None, steps: int, past: Past | None = None) -> Victim:
     """Trains the job's network on one site's studies alone, for about `steps` at most."""
     check_hospital(job, name, "--hospital")
     name = name or min(job.hospitals, key=job.studies_of)
-    studies = open_studies(job, name)
+    studies = open_studies(job, name, past)
     job = counted(job, name, studies)
     count = min(job.studies_of(name), steps * job.batch_size)
     epochs = min(job.epochs, steps * job.batch_size // count)
@@ -143,6 +149,13 @@ def overhear(folder: RunFolder, only: str | None, steps: int) -> list[Victim]:
             f"{folder.job_file}."
         )
     followed = dict.fromkeys(saved.save.step.id.hospital for saved in chosen)
+    for name in followed:
+        credentials = folder.credentials(name)
+        if drops.replaced_in(credentials).kept or drops.pending_in(drops.fixed_in(credentials)):
+            raise BadInputError(
+                f"{name} has dropped patients, so its first steps cannot be computed again. Name "
+                "another hospital with `--hospital`."
+            )
     victims = {
         name: open_as_trained(
             Victim, log.job, name, Credentials(folder.credentials(name)), folder.state(name)

@@ -10,6 +10,8 @@ import logging
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
+import msgspec
+
 from splitledger.audit.disks import read_snapshot_checkpoints
 from splitledger.audit.findings import not_hiding
 from splitledger.audit.log import Log
@@ -23,7 +25,8 @@ from splitledger.audit.sources.source import Source, open_source
 from splitledger.audit.verify.blobs import check_gradients
 from splitledger.concurrency import race
 from splitledger.config.folder import RunFolder
-from splitledger.errors import BadInputError, FatalError, FencedError
+from splitledger.data import drops
+from splitledger.errors import BadInputError, FatalError, FencedError, UncheckedError
 from splitledger.hospital.home import PrunedError
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
@@ -56,17 +59,19 @@ def replay(folder: RunFolder, workers: int, on_step: OnStep) -> Replayed:
         if servers := source.servers:  # no sum has the last steps yet
             held_by, is_any_silent = servers.holders, servers.is_any_keeper_silent
             check_gradients(log, held_by, lambda: servers.applied, source.findings, is_any_silent)
-        steps, digests, is_from_seed = _recompute(source, workers, on_step)
+        dropped = _drops_in(source)
+        steps, digests, is_from_seed = _recompute(source, workers, on_step, dropped)
 
     digests |= claims.counted(log) | claims.filed_settlements(log)
     result = Replayed(steps, {}, source.findings.problems, source.findings.unchecked, notes)
-    is_partial = source.is_kit or log.state.retired  # so not all that the log claims is computed
+    is_partial = source.is_kit or log.state.retired or dropped  # so some claims are not computed
     in_log = (claim for claim in claims.in_log(log) if claim.value in digests or not is_partial)
     false = claims.false_ones(in_log, digests)
     result.differences = list(dict.fromkeys([*result.differences, *false]))
     for party, own in held.items():
         result.differences += claims.false_ones(own, digests)
-        result.parties[party] = claims.side_by_side(own, digests, is_from_seed)
+        is_whole = is_from_seed and (source.is_kit or party not in dropped)
+        result.parties[party] = claims.side_by_side(own, digests, is_whole)
         if (disk := source.hospitals.get(party)) and claims.is_behind(log, party, disk):
             result.unchecked.append(f"the last weights of {party}, which are not on its disk")
     if source.servers and log.facts(Closed):
@@ -90,7 +95,24 @@ def replay(folder: RunFolder, workers: int, on_step: OnStep) -> Replayed:
     return result
 
 
-def _recompute(source: Source, workers: int, on_step: OnStep) -> tuple[int, dict[str, bytes], bool]:
+def _drops_in(source: Source) -> dict[str, HospitalState]:
+    """Returns the checkpoint of each hospital whose steps before it have read dropped patients."""
+    found = {}
+    for name in source.hospitals if source.log.job.data.findings else ():
+        credentials = source.folder.credentials(name)
+        if drops.pending_in(drops.fixed_in(credentials)) and name not in source.log.state.retired:
+            raise UncheckedError(
+                f"{name} has dropped patients, and this job has yet to take that in. Start the "
+                "hospital, and replay the job once it has joined again."
+            )
+        if kept := drops.replaced_in(credentials).kept:
+            found[name] = msgspec.msgpack.decode(kept.checkpoint, type=HospitalState)
+    return found
+
+
+def _recompute(
+    source: Source, workers: int, on_step: OnStep, dropped: dict[str, HospitalState]
+) -> tuple[int, dict[str, bytes], bool]:
     """How many steps it has computed, the digest of every value, and if all are from the seed."""
     done, total, digests = 0, 0, dict[str, bytes]()
 
@@ -110,11 +132,12 @@ def _recompute(source: Source, workers: int, on_step: OnStep) -> tuple[int, dict
     performer = tasks.Performer(_open_trunk(source), models, secrets)
     run = source.feed.run if source.feed else asyncio.run
     with forked(performer.perform, _workers_for(source, workers)) as ready:
-        for first, own in _starts(source, gone, earlier := read_progress(source)):
-            plan = list(tasks.plan(log, gone, first))
-            done, total, digests = 0, sum(map(steps_in, plan)), _parts_in(source, own)
+        for first, own in _starts(source, gone, dropped, earlier := read_progress(source)):
+            plan = list(tasks.plan(log, gone, first, dropped))
+            starts = {source.nodes[0]: own} if own else dropped
+            done, total, digests = 0, sum(map(steps_in, plan)), _parts_in(source.log, starts)
             try:
-                work = run_tasks(plan, ready, Fetcher(source, own).fetch, note_done)
+                work = run_tasks(plan, ready, Fetcher(source, starts).fetch, note_done)
                 run(race(work, _tell_of_waits(lambda: done)) if source.feed else work)  # noqa: B023
             except (Exception, KeyboardInterrupt) as error:
                 computed = (claim for claim in claims.in_log(log) if claim.value in digests)
@@ -123,7 +146,9 @@ def _recompute(source: Source, workers: int, on_step: OnStep) -> tuple[int, dict
                     continue
                 raise
             is_from_seed = not first or earlier.covers(source, first, own)
-            if first:
+            if not (first and is_from_seed):
+                source.findings.unchecked += _before_the_drops(dropped)
+            if first and (is_from_seed or own not in dropped.values()):
                 _tell_of_pruned(source, first, is_from_seed)
             if first and is_from_seed:
                 source.findings.unchecked += earlier.left_out(source, digests)
@@ -149,6 +174,14 @@ async def _tell_of_waits(steps_done: Callable[[], int]) -> None:
             )
 
 
+def _before_the_drops(dropped: dict[str, HospitalState]) -> Iterator[str]:
+    for name, own in dropped.items():
+        yield (
+            f"the first {own.applied} steps of {name}, because it has since dropped patients that "
+            "some of them read. The weights after them were used without being recomputed"
+        )
+
+
 def _tell_of_pruned(source: Source, first: int, were_replayed: bool) -> None:
     skipped = f"the first {first} {'steps' if source.feed else 'rounds'}"
     if were_replayed:
@@ -163,7 +196,7 @@ def _tell_of_pruned(source: Source, first: int, were_replayed: bool) -> None:
 
 
 def _starts(
-    source: Source, gone: set[str], earlier: Progress
+    source: Source, gone: set[str], dropped: dict[str, HospitalState], earlier: Progress
 ) -> Iterator[tuple[int, HospitalState | None]]:
     """After how many rounds or steps it may begin, earliest first, and a hospital's state there.
 
@@ -176,25 +209,39 @@ def _starts(
         while first < checkpoint_of(max(log.state.pruned, servers.pruned)) <= log.state.version:
             yield (first := checkpoint_of(max(log.state.pruned, servers.pruned))), None
     elif source.feed:
-        yield 0, None
         [(name, disk)] = source.hospitals.items()
-        if isinstance(last := disk.checkpoint, HospitalState):
-            if earlier.own and earlier.own.heard <= last.heard:
-                yield earlier.own.applied, earlier.own
+        last = disk.checkpoint if isinstance(disk.checkpoint, HospitalState) else None
+        least = drop.applied if (drop := dropped.get(name)) else 0
+        if not drop:
+            yield 0, None
+        if (
+            last
+            and earlier.own
+            and least <= earlier.own.applied
+            and earlier.own.heard <= last.heard
+        ):
+            yield earlier.own.applied, earlier.own
+        if drop:
+            yield least, drop
+        if last and least <= last.applied:
             # A live hospital may have taken another snapshot since its disk and the log were read.
             kept = read_snapshot_checkpoints(source.folder.state(name))
-            yield from ((own.applied, own) for own in kept if own.heard <= last.heard)
+            yield from (
+                (own.applied, own)
+                for own in kept
+                if least <= own.applied and own.heard <= last.heard
+            )
             yield last.applied, last
     else:
-        _require_sums(log, gone)
+        _require_sums(log, gone | dropped.keys())
         source.findings.unchecked += _recalled(log, gone)
         yield 0, None
 
 
-def _parts_in(source: Source, own: HospitalState | None) -> dict[str, bytes]:
-    """The digests of a hospital's earlier parts, which are trusted along with its weights."""
-    parts = own.parts.items() if own else ()
-    return {claims.part_of(source.log, number, source.nodes[0]): each for number, each in parts}
+def _parts_in(log: Log, starts: dict[str, HospitalState]) -> dict[str, bytes]:
+    """The digests of the hospitals' earlier parts, which are trusted along with their weights."""
+    parts = ((name, *part) for name, own in starts.items() for part in own.parts.items())
+    return {claims.part_of(log, number, name): each for name, number, each in parts}
 
 
 def _workers_for(source: Source, cores: int) -> int:

@@ -1,5 +1,8 @@
 """Does the tasks whose values come from elsewhere: from a disk, or from the trunk servers."""
 
+from collections.abc import Mapping
+
+from splitledger.audit.disks import secret_of
 from splitledger.audit.replay.tasks import (
     Fetching,
     Made,
@@ -16,9 +19,9 @@ from splitledger.protocol.steps import digest, private_digest
 
 
 class Fetcher:
-    def __init__(self, source: Source, start: HospitalState | None) -> None:
-        """`start` is where a hospital begins whose history is pruned."""
-        self._source, self._start = source, start
+    def __init__(self, source: Source, starts: Mapping[str, HospitalState]) -> None:
+        """`starts` has where each hospital begins that cannot begin at the seed."""
+        self._source, self._starts = source, starts
         self._thread = ThreadWorkers(1, "fetching")
         self._has_differed = False
         self._recomputer = source.feed.recomputer(source.log.job) if source.feed else None
@@ -41,8 +44,7 @@ class Fetcher:
         if task.blob:
             value = await self._thread.run(self._source.fetch, task.blob)
             return [digest(value)], [value]
-        assert self._start and self._source.feed
-        secret, states = self._source.feed.secret, self._start.states
+        secret, states = secret_of(self._source.folder, task.party), self._starts[task.party].states
         return [private_digest(secret, state) for state in states], states
 
     async def _through_a_server(self, save: Save, state: bytes) -> Made:

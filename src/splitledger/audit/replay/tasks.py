@@ -5,8 +5,9 @@ and each hospital's updates form chains.
 
 A party that is *gone* is one that cannot be computed here: at a hospital the trunk, at an operator
 every hospital, and in a run's folder a retired hospital that has taken its studies with it. Only
-four tasks trust anything that was computed elsewhere, and they stand in for such a party or for
-pruned history: `Recall`, `RemotePass`, `RemoteStatistics` and `RemoteSettle`.
+four tasks trust anything that was computed elsewhere, and they stand in for such a party, for
+pruned history or for the steps before a drop of patients:
+`Recall`, `RemotePass`, `RemoteStatistics` and `RemoteSettle`.
 
 A step's weight is the log's. It follows from the norms of the steps so far and from how stale the
 step was, and `claims.py` holds the log to both.
@@ -14,7 +15,7 @@ step was, and `claims.py` holds the log to both.
 
 import collections
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from typing import assert_never
 
@@ -22,6 +23,7 @@ import msgspec
 
 from splitledger.audit.log import Log
 from splitledger.audit.models import measured_step, settlement_of, statistics_of
+from splitledger.hospital.state import HospitalState
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import (
     TRUNK,
@@ -183,21 +185,28 @@ def rounds_with_steps(log: Log) -> Iterator[tuple[Closed | None, list[Saved]]]:
     yield None, saved[start:]
 
 
-def plan(log: Log, gone: set[str], first: int = 0) -> Iterator[Task]:
-    """If only one party is not `gone`, it may begin after its `first` steps or rounds."""
+def plan(
+    log: Log, gone: set[str], first: int = 0, drops: Mapping[str, HospitalState] = {}
+) -> Iterator[Task]:
+    """If only one party is not `gone`, it may begin after its `first` steps or rounds.
+
+    Nothing is computed that a hospital did before its checkpoint in `drops`.
+    """
     following = collections.defaultdict(list)  # by the last value that they need
-    for each in _of_snapshots(log, gone):
+    for each in _of_snapshots(log, gone, drops):
         following[each.needs[-1]].append(each)
     for version in {each.version for each in log.state.snapshots if each.version is not None}:
         state = state_of(TRUNK, version)  # which no task makes if the trunk is gone
         following[state].append(MakeWhole(TRUNK, (state,), (trunk_part_at(version),)))
-    for task in _training(log, gone, first):
+    firsts = dict.fromkeys([TRUNK, *log.job.hospitals], first)
+    firsts |= {name: max(first, own.applied) for name, own in drops.items()}
+    for task in _training(log, gone, firsts):
         yield task
         for value in task.makes:
             yield from following.pop(value, ())
 
 
-def _of_snapshots(log: Log, gone: set[str]) -> Iterator[Task]:
+def _of_snapshots(log: Log, gone: set[str], drops: Mapping[str, HospitalState]) -> Iterator[Task]:
     """Yields the tasks for the statistics and the settlements that hospitals have filed."""
     saved = collections.defaultdict[str, Batches](lambda: Batches(0))
     steps = collections.defaultdict[str, list[int]](list)  # each hospital's batches, in order
@@ -206,6 +215,8 @@ def _of_snapshots(log: Log, gone: set[str]) -> Iterator[Task]:
     for filed in sorted(log.facts(Filed), key=lambda each: each.part.snapshot):
         name, snapshot, version = filed.part.party, filed.part.snapshot, filed.version or 0
         if name == TRUNK or name in gone:
+            continue
+        if name in drops and snapshot in drops[name].parts.keys() - drops[name].unfiled:
             continue
         applied = log.updates_at(snapshot, name) or 0
         for batch in steps[name][saved[name].saved : applied]:
@@ -226,21 +237,24 @@ def _of_snapshots(log: Log, gone: set[str]) -> Iterator[Task]:
                 yield Settle(name, needs, makes, batches)
 
 
-def _training(log: Log, gone: set[str], first: int) -> Iterator[Task]:
+def _training(log: Log, gone: set[str], firsts: Mapping[str, int]) -> Iterator[Task]:
     parties = [party for party in (TRUNK, *log.job.hospitals) if party not in gone]
-    yield from (_start(log, party, first) for party in parties)
+    yield from (_start(log, party, firsts[party]) for party in parties)
     applied: collections.Counter[str] = collections.Counter()
     for closed, steps in rounds_with_steps(log):
+        skipped = set[int]()
         for saved in steps:
             hospital = saved.save.step.id.hospital
-            if hospital not in gone and applied[hospital] >= first:
+            if hospital not in gone and applied[hospital] >= firsts[hospital]:
                 yield from _step(saved, applied[hospital], is_remote=TRUNK in gone)
+            else:
+                skipped.add(saved.index)
             applied[hospital] += 1
         if TRUNK not in gone:
-            yield from _group_sums(steps, gone)
-        if closed and closed.round.version > first:
+            yield from _group_sums(steps, skipped)
+        if closed and closed.round.version > firsts[TRUNK]:
             version, total = closed.round.version, sum_through(steps[-1].index)
-            if any(saved.save.step.id.hospital in gone for saved in steps):
+            if skipped:
                 yield Recall(TRUNK, (), (total,), closed.round.sum_blob)
             else:
                 yield from _round_sum(steps, total)
@@ -270,9 +284,9 @@ def _step(saved: Saved, applied: int, is_remote: bool) -> Iterator[Task]:
     yield Update(name, (before, gradients[0]), (after,), saved.progress)
 
 
-def _group_sums(steps: list[Saved], gone: set[str]) -> Iterator[Add]:
+def _group_sums(steps: list[Saved], skipped: set[int]) -> Iterator[Add]:
     for group in groups_in(steps):
-        if len(group) > 1 and gone.isdisjoint(saved.save.step.id.hospital for saved in group):
+        if len(group) > 1 and skipped.isdisjoint(saved.index for saved in group):
             gradients = (gradients_of(saved.index)[1] for saved in group)
             yield from _additions(dict.fromkeys(gradients, 1.0), group_from(group[0].index))
 

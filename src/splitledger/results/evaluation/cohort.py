@@ -69,7 +69,7 @@ class Cohort(NamedTuple):
         """Returns the splits as the run had them. A study that the run never met can test it."""
         assert self.record
         relations = Relations(studies, known, NEWEST.arithmetic, self.record)
-        own, inherited, _ = self.record
+        own, inherited, *_ = self.record
         trained = {*relations.seen(studies, sides.joined([own, inherited]))}
         judged = {*relations.seen(studies, own.of_validation())}
         return [
@@ -89,7 +89,7 @@ def record_in(place: Path, hospital: str | None, model: Path) -> Past:
     if not (job := config.own_job()).data.is_real:
         raise BadInputError(f"{place} was trained on synthetic studies. Leave `--record` out.")
     records.require_record(job, credentials := Path(config.credentials))
-    own, inherited, _ = records.past_at(folder, config, job)
+    own, inherited, *_ = records.past_at(folder, config, job)
     inherited = sides.joined([inherited, records.pictures_behind(folder, job)])
     secret = Credentials(credentials).secret()
     return Past(own.keyed(secret), inherited.keyed(secret), secret)

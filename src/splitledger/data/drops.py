@@ -1,0 +1,85 @@
+"""The patients whom a hospital has dropped, and how far each of its jobs has taken that in.
+
+Each `splitledger drop` writes one *list* of keyed IDs, which holds for all jobs. A list is named
+after its content and never changes. So copies are merged by copying the missing files, and no
+backup that is unpacked over a kit takes a drop back.
+
+A job then *replaces* the places of those patients' studies: see `stand_ins.py`. Saved steps that
+have read them can never be computed again. So the job's `Replaced` keeps the hospital's checkpoint
+of that moment with its credentials, and a rebuild or a replay begins there instead of at the seed.
+Until then the places are *pending*: no new step reads them, but a rebuild still may.
+"""
+
+import contextlib
+from collections.abc import Collection
+from pathlib import Path
+
+import msgspec
+
+from splitledger.config.folder import enrolment_of
+from splitledger.data import manifest
+from splitledger.data.manifest import Fixed
+from splitledger.errors import BadInputError
+from splitledger.protocol.accounts import Batches
+from splitledger.protocol.steps import digest
+from splitledger.storage.files import files_in, make_folder
+
+FOLDER, LISTS, REPLACED = "dropped", "dropped-" + 32 * "[0-9a-f]", "studies.replaced"
+
+
+class Kept(msgspec.Struct, frozen=True):
+    """The hospital's records from just after the last saved step that read a dropped study."""
+
+    saved: Batches
+    rewinds: int  # how often the job had been rewound. A later `rewind` makes these false.
+    checkpoint: bytes
+    snapshots: list[tuple[int, bytes]]  # the checkpoint at each
+
+
+class Replaced(msgspec.Struct, frozen=True):
+    places: frozenset[int] = frozenset()  # which only ever grow
+    kept: Kept | None = None  # unless no saved step had read any of them
+
+
+def lists_in(credentials: Path) -> list[Path]:
+    return files_in(enrolment_of(credentials) / FOLDER, LISTS)
+
+
+def name_of(content: bytes) -> str:
+    return f"dropped-{digest(content).hex()}"
+
+
+def patients_in(credentials: Path) -> frozenset[bytes]:
+    lists = (manifest.read_record(path, list[bytes]) or () for path in lists_in(credentials))
+    return frozenset[bytes]().union(*lists)
+
+
+def add(credentials: Path, patients: Collection[bytes]) -> None:
+    folder, listed = make_folder(enrolment_of(credentials) / FOLDER), sorted(patients)
+    manifest.write_record(folder / name_of(manifest.encoded(listed)), listed)
+
+
+def replaced_in(credentials: Path) -> Replaced:
+    return manifest.read_record(credentials / REPLACED, Replaced) or Replaced()
+
+
+def replace(credentials: Path, places: frozenset[int], kept: Kept | None) -> None:
+    """Without `kept`, the earlier checkpoint stays."""
+    if not places <= (earlier := replaced_in(credentials)).places:
+        now = Replaced(earlier.places | places, kept or earlier.kept)
+        manifest.write_record(credentials / REPLACED, now)
+
+
+def fixed_in(credentials: Path) -> Fixed:
+    """A damaged manifest can be made again, unless it must stand for studies that are gone."""
+    listed, places = None, replaced_in(credentials).places
+    with contextlib.suppress(BadInputError):
+        listed = manifest.read(credentials)
+    if places and not listed:
+        raise manifest.lost(credentials / manifest.NAME)
+    return Fixed(listed, patients_in(credentials), places)
+
+
+def pending_in(fixed: Fixed) -> frozenset[int]:
+    places = fixed.manifest.places_of(fixed.patients) if fixed.manifest else frozenset()
+    return places - fixed.replaced

@@ -1,0 +1,158 @@
+"""Picks one job's studies out of those that a hospital has now.
+
+A row belongs to the job if its file was named in the table when the job fixed its `Manifest`. Any
+other row is *late*, and is taken out before anything is read from it, so a mistake in it does no
+harm. A late row counts after all if it has the very file of a study that is missing: that study has
+been renamed. The items of a `Dataset` have no names, and are known by their pictures and patients.
+
+A dropped patient's studies are known by the manifest, or else by the IDs that they have now.
+"""
+
+import collections
+import copy
+import functools
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import TYPE_CHECKING, Self
+
+from splitledger.config.scans import Split
+from splitledger.data import drops, patients
+from splitledger.data.manifest import Entry
+from splitledger.data.sides import Past, Sides, as_tested, keyed
+from splitledger.data.spreadsheets import restored
+
+if TYPE_CHECKING:
+    from splitledger.data.cache import Known
+    from splitledger.data.sources import Study
+
+ItemKey = tuple[bytes | None, str]  # the digest of its picture, if it can be read, and its patient
+
+
+def mark_of_patient(secret: bytes, given: str) -> bytes | None:
+    """Returns what every spelling of this ID is known by, or None if it stands for nobody."""
+    known_as = patients.digest_in(2, given)
+    return known_as and mark_of_digest(secret, known_as)
+
+
+def mark_of_digest(secret: bytes, patient: bytes) -> bytes:
+    return keyed(secret, ("patient", patient))[1]
+
+
+class Selection:
+    def __init__(self, past: Past, arithmetic: int) -> None:
+        fixed, self._secret, self._arithmetic = past.fixed, past.secret, arithmetic
+        self._manifest, self.patients = fixed.manifest, fixed.patients
+        assert past.secret or not fixed.patients, "dropped patients are known only by the secret"
+        self._sides = past.own.keyed(past.secret) if fixed.goes_by_sides else None
+        self.reads_the_test = False
+        self.pending = drops.pending_in(fixed)
+        # The places whose studies are not listed.
+        self.gone = fixed.replaced if fixed.keeps_pending else fixed.replaced | self.pending
+        self._mark = functools.cache(self._mark_of)
+        self._listed: list[Entry] = []
+        self._dropped_rows: set[bytes] = set()
+        if listed := self._manifest:
+            training = ((each, place in self.gone) for place, each in enumerate(listed.training))
+            others = ((each, each.is_of(self.patients)) for each in listed.others)
+            # A study that is trained on for each of its rows has several places.
+            for entry, is_dropped in dict([*training, *others]).items():
+                if is_dropped:
+                    self._dropped_rows.update(entry.rows)
+                else:
+                    self._listed.append(entry)
+
+    def for_the_test(self) -> Self:
+        """Takes late studies too if they are marked `test`, as the job has read none of those."""
+        other = copy.copy(self)
+        other.reads_the_test = True
+        return other
+
+    # Rows of a table.
+
+    def late_among(
+        self, files: Sequence[str], digest_of: Callable[[str], bytes | None]
+    ) -> tuple[set[str], bool]:
+        """Given each row's file, returns the late ones, and whether no row is missing."""
+        if not self._manifest:
+            return set(), False
+        rows = collections.Counter(row for entry in self._listed for row in entry.rows)
+        known = rows.keys() | self._dropped_rows | self._manifest.unread
+        late = {file for file in files if self._mark(file) not in known}
+        if not (missing := rows - collections.Counter(map(self._mark, files))):
+            return late, True
+        wanted = collections.Counter[bytes | None]()
+        for entry in self._listed:
+            wanted.update(entry.files * len(missing.keys() & entry.rows))
+        for file in sorted(late) if wanted else ():
+            if wanted[content := digest_of(file)]:
+                wanted[content] -= 1
+                late.remove(file)
+        return late, False
+
+    def was_unread(self, file: str) -> bool:
+        return bool(self._manifest and self._mark(file) in self._manifest.unread)
+
+    def has_dropped_row(self, file: str) -> bool:
+        return bool(self._dropped_rows) and self._mark(file) in self._dropped_rows
+
+    # Items of a `Dataset`.
+
+    def items_among(
+        self, lengths: tuple[int, ...], read: Callable[[], Mapping[str, ItemKey]]
+    ) -> set[str] | None:
+        """Returns the names of the job's items, which may have moved, or None for all of them."""
+        if not self._manifest or (lengths == self._manifest.lengths and not self._dropped_rows):
+            return None
+        found = {name: (file, self.marks_of([who])) for name, (file, who) in read().items()}
+        names, chosen = {self._mark(name): name for name in found}, set[str]()
+        unmatched = []
+        for entry in self._listed:
+            if found.get(name := names.get(entry.rows[0], "")) == (entry.files[0], entry.patients):
+                chosen.add(name)
+            else:
+                unmatched.append(entry)
+        free = collections.defaultdict[object, list[str]](list)
+        for name in reversed([name for name in found if name not in chosen]):
+            free[found[name]].append(name)
+        corrected = []
+        for entry in unmatched:
+            if alike := free[entry.files[0], entry.patients]:
+                chosen.add(alike.pop())
+            elif name := names.get(entry.rows[0], ""):
+                file, whose = found[name]
+                corrected += [name] if file is None or whose == entry.patients != () else []
+        return chosen.union(corrected)
+
+    # Studies.
+
+    def is_in_sides(self, name: str) -> bool:
+        if not self._sides:
+            return True
+        mark = keyed(self._secret, Sides.name_mark(name))
+        return self._sides.is_held_out([mark, as_tested(mark)]) is not None
+
+    def leaves_out(self, marks: Iterable[bytes], split: Split | None) -> bool:
+        """Returns whether a study with these IDs is not even listed, as it has no place to keep."""
+        has_no_place = not self._manifest or split == "test"
+        return has_no_place and not self.patients.isdisjoint(marks)
+
+    def marks_of(self, ids: Iterable[str]) -> tuple[bytes, ...]:
+        return tuple(filter(None, (mark_of_patient(self._secret, each) for each in ids)))
+
+    def marks_in(self, scan: "Known") -> tuple[bytes, ...]:
+        """Returns the mark of the ID in a file's header. Arithmetic 1 kept that ID as spelt."""
+        patient = scan.patient if self._arithmetic >= 2 else scan.alike
+        return (mark_of_digest(self._secret, patient),) if patient else ()
+
+    def patients_of(self, study: "Study", known: Mapping[str, "Known"]) -> tuple[bytes, ...]:
+        scans = (known[view.name] for view in study.views if view.name in known)
+        in_headers = (mark for scan in scans for mark in self.marks_in(scan))
+        return tuple(dict.fromkeys([*self.marks_of([study.patient, study.in_path]), *in_headers]))
+
+    def is_dropped(self, study: "Study", known: Mapping[str, "Known"]) -> bool:
+        return bool(self.patients) and not self.patients.isdisjoint(self.patients_of(study, known))
+
+    def marks_of_rows(self, files: Iterable[str]) -> tuple[bytes, ...]:
+        return tuple(map(self._mark, files))
+
+    def _mark_of(self, file: str) -> bytes:
+        return keyed(self._secret, Sides.name_mark(restored(file)))[1]
