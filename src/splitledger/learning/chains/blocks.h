@@ -45,6 +45,38 @@ TARGET static inline void NAMED(store_first)(float *to, Vector vector, Index cou
         __builtin_prefetch((const void *)(ahead += pace));                                         \
     } while (0)
 
+/* Keeps a NaN, and the sign of a zero. */
+TARGET static inline Vector NAMED(rectified)(Vector vector) {
+#if LANES == 16
+    return _mm512_max_ps((Vector){0}, vector);
+#else
+    return ZEROED(vector, vector < 0);
+#endif
+}
+
+TARGET static inline __attribute__((always_inline)) void
+NAMED(store_sums)(const int rows, const int vectors, const bool continues, Vector sums[ROWS][2],
+                  const Block *block, const Index *target_rows) {
+    if (!continues && block->rectifies)
+        EACH (r, rows)
+            EACH (v, vectors)
+                sums[r][v] = NAMED(rectified)(sums[r][v]);
+    float *target = block->target;
+    if (continues || block->columns == vectors * LANES) {
+        EACH (r, rows)
+            EACH (v, vectors)
+                ((Vector *)(target + target_rows[r]))[v] = sums[r][v];
+        return;
+    }
+    Index last = block->columns - (vectors - 1) * LANES;
+    EACH (r, rows) {
+        Vector *to = (Vector *)(target + target_rows[r]);
+        if (vectors == 2)
+            *to++ = sums[r][0];
+        NAMED(store_first)((float *)to, sums[r][vectors - 1], last);
+    }
+}
+
 /* Computes a block whose size is known to the compiler, so that its sums stay in registers. */
 TARGET static inline __attribute__((always_inline)) void
 NAMED(fixed)(const int rows, const int vectors, const bool continues, Block *block) {
@@ -76,25 +108,7 @@ NAMED(fixed)(const int rows, const int vectors, const bool continues, Block *blo
         }
     }
     block->ahead = ahead;
-    if (!continues && block->rectifies)
-        EACH (r, rows)
-            EACH (v, vectors)
-                sums[r][v] = ZEROED(sums[r][v], sums[r][v] < 0);
-    float *target = block->target;
-    const Index *target_rows = block->target_rows;
-    if (continues || block->columns == vectors * LANES) {
-        EACH (r, rows)
-            EACH (v, vectors)
-                ((Vector *)(target + target_rows[r]))[v] = sums[r][v];
-        return;
-    }
-    Index last = block->columns - (vectors - 1) * LANES;
-    EACH (r, rows) {
-        Vector *to = (Vector *)(target + target_rows[r]);
-        if (vectors == 2)
-            *to++ = sums[r][0];
-        NAMED(store_first)((float *)to, sums[r][vectors - 1], last);
-    }
+    NAMED(store_sums)(rows, vectors, continues, sums, block, block->target_rows);
 }
 
 #define CASE(rows, continues)                                                                      \
@@ -113,6 +127,39 @@ TARGET static void NAMED(whole_chains)(Block *block) {
 
 TARGET static void NAMED(continue_chains)(Block *block) {
     switch (block->rows) { CASES(true) }
+}
+
+/* Whole chains for any multiple of ROWS rows, with one loop over a list of their terms. A first
+ * layer's spans have so few terms that a loop for each span would take a quarter of its time. */
+TARGET static inline __attribute__((always_inline)) void NAMED(listed)(const int vectors,
+                                                                       Block *block) {
+    uintptr_t ahead = block->ahead, pace = block->pace;
+    const Term *end = block->terms + block->count * block->length;
+    for (Index row = 0; row < block->rows; row += ROWS) {
+        Vector sums[ROWS][2];
+        const float *from[ROWS], *lines = block->panel;
+        EACH (r, ROWS) {
+            from[r] = block->source + block->source_rows[row + r];
+            __asm__("" : "+r"(from[r]));
+            EACH (v, vectors)
+                sums[r][v] = ((const Vector *)block->start)[v];
+        }
+        const Term *term = block->terms;
+        do {
+            const int rows = ROWS;
+            const float *panel = lines + term->line;
+            ADD_TERM(term->place);
+        } while (++term < end);
+        NAMED(store_sums)(ROWS, vectors, false, sums, block, block->target_rows + row);
+    }
+    block->ahead = ahead;
+}
+
+TARGET static void NAMED(listed_chains)(Block *block) {
+    if (block->columns > LANES)
+        NAMED(listed)(2, block);
+    else
+        NAMED(listed)(1, block);
 }
 
 /* Copies `count` lines into panels, but only where `gates` is above zero, and adds the lines to
@@ -148,8 +195,9 @@ TARGET static void NAMED(gather_lines)(float *panels, const float *source, const
 
 #include "sweeps.h"
 
-static const Path NAMED(path) = {2 * LANES, ROWS, NAMED(whole_chains), NAMED(continue_chains),
-                                 NAMED(gather_lines), NAMED(sweep), NAMED(carry)};
+static const Path NAMED(path) = {
+    2 * LANES, ROWS, NAMED(whole_chains), NAMED(continue_chains), NAMED(listed_chains),
+    NAMED(gather_lines), NAMED(sweep), NAMED(carry)};
 
 #undef Vector
 #undef ZEROED

@@ -35,6 +35,11 @@ static Index common_divisor(Index a, Index b) { return b ? common_divisor(b, a %
  * the same sets of the cache. */
 enum { MOST_ROWS = 8, PANEL_PIXELS = 128, PANEL_LINES = PANEL_PIXELS + 1 };
 
+/* A term's place within a row of the source, and that of its line within the panel. */
+typedef struct {
+    Index place, line;
+} Term;
+
 /* A few rows of results. Each term is a value of the source times a line of the panel. */
 typedef struct {
     Index rows, columns;
@@ -49,6 +54,7 @@ typedef struct {
     Index length;
     const float *start;
     bool rectifies;
+    const Term *terms; /* only for listed chains: `count` times `length` of them */
 } Block;
 
 /* Some columns of a norm's matrix. Each line has a value for each column, and fills its vectors. */
@@ -65,7 +71,7 @@ typedef enum { VALUES, SQUARES, PULLS, OUTPUTS, GRADIENTS } Sweep;
 
 typedef struct {
     Index width, rows; /* of the largest block */
-    void (*whole_chains)(Block *), (*continue_chains)(Block *);
+    void (*whole_chains)(Block *), (*continue_chains)(Block *), (*listed_chains)(Block *);
     void (*gather_lines)(float *, const float *, const float *, const Index *, Index, Index,
                          float *);
     void (*sweep)(Sweep, const Strip *, Index, Index), (*carry)(float *, float *, Index);

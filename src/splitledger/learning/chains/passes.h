@@ -16,6 +16,7 @@
 enum { MOST_SHARES = 64, SHARED_VALUES = 1 << 19, WIDEST = 32 };        /* these decide bits */
 enum { PACKED_VALUES = 40 << 10, TILE_ROWS = 320, TILE_COLUMNS = 256 }; /* these only suit caches */
 enum { FASTEST_PACE_BYTES = 128 }; /* beyond this, the pixels lie too thinly, as along an edge */
+enum { FEW_CHANNELS = 4, MOST_LISTED = 256, LISTED_BLOCKS = 8 }; /* these change no bit either */
 enum { TERMS_A_THREAD = 1 << 20 }; /* fewer are done before another thread has woken */
 
 typedef void Worker(int64_t first, int64_t end, void *work);
@@ -119,6 +120,17 @@ static void join_taps(Piece *piece, Index depth, Block *block) {
         places[block->count] = places[tap], lines[block->count] = lines[tap] * depth;
 }
 
+/* Spells the spans out term by term, if they are few. */
+static bool list_terms(Block *block, Index width, Term *terms) {
+    if (!block->count || block->count * block->length > MOST_LISTED)
+        return false;
+    block->terms = terms;
+    for (Index span = 0; span < block->count; span++)
+        for (Index i = 0; i < block->length; i++)
+            *terms++ = (Term){block->places[span] + i, (block->lines[span] + i) * width};
+    return true;
+}
+
 /* Returns how many rows the next block takes. The last two share theirs, as a thin block is slow.
  */
 static Index next_rows(const Path *path, Index left) {
@@ -149,8 +161,13 @@ static void convolve_piece(const Work *work, Piece *piece, const float *panels, 
     else
         fetch_ahead(&block, block.source, piece->sources[0] + 2 * reach + MOST_ROWS * block.length,
                     piece->sources[piece->pixels - 1] - piece->sources[0] + reach, terms);
+    Term listed[MOST_LISTED];
+    bool is_listed = layer->source.channels <= FEW_CHANNELS && list_terms(&block, width, listed);
     for (Index pixel = 0; pixel < piece->pixels; pixel += block.rows) {
-        block.rows = next_rows(work->path, piece->pixels - pixel);
+        Index left = piece->pixels - pixel, rows = work->path->rows;
+        is_listed &= left >= rows;
+        block.rows =
+            is_listed ? least(left / rows, LISTED_BLOCKS) * rows : next_rows(work->path, left);
         block.source_rows = piece->sources + pixel, block.target_rows = piece->targets + pixel;
         block.panel = panels;
         for (Index column = first; column < end;
@@ -158,7 +175,7 @@ static void convolve_piece(const Work *work, Piece *piece, const float *panels, 
             block.columns = least(width, end - column);
             block.start = block.panel + lines * width;
             block.target = layer->target.values + column;
-            work->path->whole_chains(&block);
+            (is_listed ? work->path->listed_chains : work->path->whole_chains)(&block);
         }
     }
 }

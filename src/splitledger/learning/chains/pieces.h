@@ -108,6 +108,9 @@ static void open_box(const Layer *layer, Index box, Piece *piece) {
 }
 
 /* Lists the offsets of a grid's points, and returns how many there are. */
+#if defined(__x86_64__) && defined(__GLIBC__)
+__attribute__((target_clones("avx512f", "avx2", "default")))
+#endif
 static Index list_grid(Index *restrict to, Index first, const Index *counts, const Index *steps) {
     Index listed = 0;
     for (Index i = 0; i < counts[0]; i++)

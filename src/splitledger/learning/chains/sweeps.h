@@ -44,7 +44,7 @@ INLINE void NAMED(visit)(const Sweep sweep, const bool is_narrow, const bool rec
         if (sweep == PULLS || sweep == GRADIENTS)
             pulled = NAMED(load)(strip->pulled, place, lanes, is_narrow);
         if (rectifies)
-            pulled = ZEROED(pulled, output <= 0), output = ZEROED(output, output < 0);
+            pulled = ZEROED(pulled, output <= 0), output = NAMED(rectified)(output);
         if (sweep == VALUES)
             sum += value;
         else if (sweep == SQUARES)
