@@ -16,6 +16,9 @@ def loss_of_known_labels(logits: Tensor, labels: Tensor) -> Tensor:
     from torch.nn.functional import binary_cross_entropy_with_logits
 
     known = ~labels.isnan()
+    if known.all() and logits.shape == labels.shape and labels.numel():  # which spares two searches
+        logits, labels = logits.contiguous().view(-1), labels.contiguous().view(-1)
+        return binary_cross_entropy_with_logits(logits, labels)
     if not known.any():
         return logits.sum() * 0
     return binary_cross_entropy_with_logits(logits[known], labels[known])

@@ -9,12 +9,16 @@ import safetensors.numpy
 import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
+from torch.autograd.graph import _engine_run_backward
 
 from splitledger.learning.adding import MISSING, marks_missing
+from splitledger.learning.chains.layers import kernel
 from splitledger.learning.layout import header_of, views
 from splitledger.protocol.models import Buffer, NonFiniteError
 
 Tensors = dict[str, Tensor]
+
+_FAR_FROM_OVERFLOW = 1e30  # for a sum of squares in float32
 
 
 def encode(tensors: Tensors) -> bytes:
@@ -81,9 +85,28 @@ def flat_tensor(buffer: Buffer, kind: torch.dtype) -> Tensor:
     return _aligned(np.frombuffer(buffer, np.uint8)).view(kind)
 
 
-def require_finite(what: str, tensors: Iterable[Tensor]) -> float:
-    """Also rejects values that an optimiser would overflow on squaring. Returns their norm."""
-    norms = [float(torch.linalg.vector_norm(tensor.detach())) for tensor in tensors]
+def require_finite(what: str, tensors: Iterable[Tensor]) -> None:
+    """Also rejects values that an optimiser would overflow on squaring."""
+    with np.errstate(all="ignore"):
+        doubtful = [tensor for tensor in tensors if not _is_surely_finite(tensor)]
+    finite_norm(what, doubtful)
+
+
+def _is_surely_finite(tensor: Tensor) -> bool:
+    """NumPy is three times quicker, but the order of its sum depends on the processor."""
+    if tensor.dtype is not torch.float32:
+        return False
+    values = tensor.numpy(force=True).ravel("K")
+    return bool(values.dot(values) < _FAR_FROM_OVERFLOW)
+
+
+def finite_norm(what: str, tensors: Iterable[Tensor], is_compiled: bool = False) -> float:
+    """As `require_finite`, and returns their norm. The compiled sum has other last bits."""
+    if is_compiled:
+        squares = (kernel().add_squares(each.contiguous().numpy(force=True)) for each in tensors)
+        norms = [*map(math.sqrt, squares)]
+    else:
+        norms = [float(torch.linalg.vector_norm(tensor.detach())) for tensor in tensors]
     if not all(map(math.isfinite, norms)):
         raise NonFiniteError(f"{what} not finite")
     return math.sqrt(math.fsum(norm * norm for norm in norms))
@@ -98,11 +121,16 @@ def pull_back(outputs: list[tuple[Tensor, Tensor]], inputs: Tensors) -> Tensors:
     """The gradients of `inputs`, given each output with its own. Frees what autograd kept."""
     if not inputs:
         return {}
-    present = (pair for pair in outputs if not is_missing(pair[1]))
-    seeded = [_Seed.apply(*pair) for pair in present]  # type: ignore[no-untyped-call]
-    if not (seeded := [each for each in seeded if each.requires_grad]):  # a part may be frozen
+    # A part may be frozen.
+    present = [pair for pair in outputs if pair[0].requires_grad and not is_missing(pair[1])]
+    if not present:
         return {name: torch.full_like(each, MISSING) for name, each in inputs.items()}
-    found = torch.autograd.grad(seeded, list(inputs.values()), allow_unused=True)
+    if len(present) == 1 and present[0][0].grad_fn:  # then no order of seeds could change a sum
+        (output, gradient), wanted = present[0], tuple(inputs.values())
+        found = _engine_run_backward((output,), (gradient,), False, False, wanted, True, False)
+    else:
+        seeded = [_Seed.apply(*pair) for pair in present]  # type: ignore[no-untyped-call]
+        found = torch.autograd.grad(seeded, list(inputs.values()), allow_unused=True)
     return {name: _marked(each, inputs[name]) for name, each in zip(inputs, found, strict=True)}
 
 

@@ -10,13 +10,14 @@ from collections.abc import Callable, Iterator
 import torch
 from blake3 import blake3
 
-from splitledger.config.versions import SECOND
+from splitledger.config.versions import SECOND, THIRD
 from splitledger.learning import flows, pooling
 from splitledger.learning.layout import Allocate, Arrays, private_memory
 from splitledger.learning.network.building import BuiltNetwork
 from splitledger.learning.network.torch_draws import LateKey
 from splitledger.learning.tensors import (
     Tensors,
+    finite_norm,
     from_wire,
     is_missing,
     pull_back,
@@ -173,7 +174,8 @@ class Pass:
         wanted = {"activations": received} if network.cut.has_gradient else {}
         found = forward.gradients(forward.output, pulled, None, **wanted)
         gradients = {name: found[name] for name in network.trunk.trained}
-        self.gradient_norm = require_finite("the trunk's gradient is", gradients.values())
+        is_new = network.arithmetic > THIRD.arithmetic
+        self.gradient_norm = finite_norm("the trunk's gradient is", gradients.values(), is_new)
         arrays = {name: each.detach().numpy() for name, each in (gradients | reported).items()}
         table = self._pack(arrays, allocate)
         if not wanted:

@@ -197,7 +197,7 @@ TARGET static void NAMED(gather_lines)(float *panels, const float *source, const
 
 static const Path NAMED(path) = {
     2 * LANES, ROWS, NAMED(whole_chains), NAMED(continue_chains), NAMED(listed_chains),
-    NAMED(gather_lines), NAMED(sweep), NAMED(carry)};
+    NAMED(gather_lines), NAMED(sweep), NAMED(carry), NAMED(add_squares)};
 
 #undef Vector
 #undef ZEROED

@@ -7,6 +7,8 @@
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
 #include <dlfcn.h>
+#include <float.h>
+#include <math.h>
 #include <stdbool.h>
 #include <stdint.h>
 #include <stdlib.h>
@@ -75,6 +77,7 @@ typedef struct {
     void (*gather_lines)(float *, const float *, const float *, const Index *, Index, Index,
                          float *);
     void (*sweep)(Sweep, const Strip *, Index, Index), (*carry)(float *, float *, Index);
+    double (*add_squares)(const float *, Index);
 } Path;
 
 #define NAMED(name) name##_plain
@@ -386,6 +389,23 @@ static PyObject *call_normalise(PyObject *module, PyObject *arguments) {
     return is_done ? Py_NewRef(Py_None) : NULL;
 }
 
+/* Returns infinity if float32 could not hold the sum. */
+static PyObject *call_add_squares(PyObject *module, PyObject *array) {
+    Py_buffer view;
+    if (PyObject_GetBuffer(array, &view, PyBUF_C_CONTIGUOUS | PyBUF_FORMAT))
+        return NULL;
+    double sum = 0;
+    bool fits = require(!strcmp(view.format, "f") && (uintptr_t)view.buf % 4 == 0,
+                        "the array is not of aligned float32");
+    if (fits) {
+        Py_BEGIN_ALLOW_THREADS
+        sum = chosen_path->add_squares(view.buf, view.len / 4);
+        Py_END_ALLOW_THREADS
+    }
+    PyBuffer_Release(&view);
+    return fits ? PyFloat_FromDouble(sum > FLT_MAX ? INFINITY : sum) : NULL;
+}
+
 typedef enum { MARKS, THINS, FILLS } Job;
 
 static PyObject *call_on_zeros(Job job, PyObject *arguments) {
@@ -448,6 +468,7 @@ static PyMethodDef functions[] = {
     {"new_sums", new_sums, METH_NOARGS},
     {"transpose", call_transpose, METH_VARARGS},
     {"normalise", call_normalise, METH_VARARGS},
+    {"add_squares", call_add_squares, METH_O},
     {"mark", call_mark, METH_VARARGS},
     {"thin", call_thin, METH_VARARGS},
     {"fill", call_fill, METH_VARARGS},

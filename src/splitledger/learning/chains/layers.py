@@ -5,6 +5,7 @@ import importlib
 import logging
 import os
 from collections.abc import Sequence
+from contextlib import AbstractContextManager
 from pathlib import Path
 from types import ModuleType
 from typing import NamedTuple
@@ -41,6 +42,12 @@ def kernel() -> ModuleType:
             "PyTorch's threads were not found in %s, so each convolution uses one thread.", library
         )
     return compiled
+
+
+def unwatched() -> AbstractContextManager[None]:
+    """For our own layers, which draw nothing. `KeyedDraws` would call Python for each operation."""
+    guard: AbstractContextManager[None] = torch._C._DisableTorchDispatch()
+    return guard
 
 
 class Layer(NamedTuple):

@@ -27,7 +27,8 @@ class Link(NamedTuple):
 def run(links: list[Link], inputs: Tensor) -> Tensor:
     weights = [each for link in links for each in (link.module.weight, link.module.bias)]
     function = StretchRelu if links[-1].rectifies else Stretch
-    output: Tensor = function.apply(links, inputs, *weights)  # type: ignore[no-untyped-call]
+    with layers.unwatched():
+        output: Tensor = function.apply(links, inputs, *weights)  # type: ignore[no-untyped-call]
     return output
 
 
@@ -51,24 +52,8 @@ class Stretch(torch.autograd.Function):
     @staticmethod
     def backward(context: Any, *given: Any) -> tuple[Tensor | None, ...]:
         assert not torch.is_grad_enabled()
-        kept, [gradient], needed = context.saved_tensors, given, context.needs_input_grad[1:]
-        found: list[Tensor | None] = []
-        for place, link in reversed([*enumerate(context.links)]):
-            inputs, weight, bias, rectified = kept[4 * place : 4 * place + 4]
-            wanted = any(needed[: 2 * place + 1]), *needed[2 * place + 1 : 2 * place + 3]
-            of_weights: list[Tensor | None] = [None, None]
-            if gradient is None or not any(wanted):
-                gradient = None
-            elif link.convolution:
-                if rectified is not None:
-                    gradient = torch.ops.aten.threshold_backward(gradient, rectified, 0)
-                layer = link.convolution, gradient, inputs, weight
-                gradient, *of_weights = layers.gradients(*layer, wanted)
-            else:
-                norm = gradient, inputs, weight, bias, context.statistics[place]
-                gradient, *of_weights = normalising.backward(*norm, wanted, link.rectifies)
-            found[:0] = of_weights
-        return None, gradient, *found
+        with layers.unwatched():
+            return _gradients(context, *given)
 
 
 class StretchRelu(Stretch):
@@ -84,3 +69,24 @@ def _normalised(link: Link, inputs: Tensor, weight: Any, bias: Any) -> tuple[Ten
             hook(norm, (inputs,))
         normalising.blend(norm.running_mean, norm.running_var, statistics, norm.momentum, inputs)
     return output, statistics
+
+
+def _gradients(context: Any, gradient: Any) -> tuple[Tensor | None, ...]:
+    kept, needed = context.saved_tensors, context.needs_input_grad[1:]
+    found: list[Tensor | None] = []
+    for place, link in reversed([*enumerate(context.links)]):
+        inputs, weight, bias, rectified = kept[4 * place : 4 * place + 4]
+        wanted = any(needed[: 2 * place + 1]), *needed[2 * place + 1 : 2 * place + 3]
+        of_weights: list[Tensor | None] = [None, None]
+        if gradient is None or not any(wanted):
+            gradient = None
+        elif link.convolution:
+            if rectified is not None:
+                gradient = torch.ops.aten.threshold_backward(gradient, rectified, 0)
+            layer = link.convolution, gradient, inputs, weight
+            gradient, *of_weights = layers.gradients(*layer, wanted)
+        else:
+            norm = gradient, inputs, weight, bias, context.statistics[place]
+            gradient, *of_weights = normalising.backward(*norm, wanted, link.rectifies)
+        found[:0] = of_weights
+    return None, gradient, *found

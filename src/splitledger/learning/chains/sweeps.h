@@ -103,6 +103,26 @@ TARGET static void NAMED(carry)(float *to, float *from, Index width) {
         AT(to) += AT(from), AT(from) = (Vector){0};
 }
 
+/* For a gradient's norm. Each 4,096 values are dealt into 64 chains, which go on in double. */
+TARGET static double NAMED(add_squares)(const float *values, Index count) {
+    enum { CHAINS = 64, RUN = 64 * CHAINS };
+    double totals[CHAINS] = {0}, total = 0;
+    Index done = 0;
+    while (done + CHAINS <= count) {
+        float sums[CHAINS] = {0};
+        for (Index end = least(done + RUN, count); done + CHAINS <= end; done += CHAINS)
+            for (int i = 0; i < CHAINS; i++)
+                sums[i] += values[done + i] * values[done + i];
+        for (int i = 0; i < CHAINS; i++)
+            totals[i] += sums[i];
+    }
+    for (; done < count; done++)
+        total += values[done] * values[done];
+    for (int i = 0; i < CHAINS; i++)
+        total += totals[i];
+    return total;
+}
+
 #undef INLINE
 #undef AT
 #undef SWEEP

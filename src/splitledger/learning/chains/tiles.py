@@ -22,6 +22,7 @@ from splitledger.learning.chains.layers import (
     empty_maps,
     kernel,
     laid_out,
+    unwatched,
 )
 
 TILE_BYTES = 512 << 10  # at the cut: half of the cache that a core has to itself
@@ -58,7 +59,8 @@ class _Tiles:
     def __call__(self, inputs: Tensor, weight: Tensor, bias: Tensor | None) -> Tensor:
         """Returns the output, as a part of autograd's graph. The arguments have the same values."""
         function = TiledConvolution if self.gates is None else TiledConvolutionRelu
-        output: Tensor = function.apply(self, inputs, weight, bias)  # type: ignore[no-untyped-call]
+        with unwatched():
+            output: Tensor = function.apply(self, inputs, weight, bias)  # type: ignore[no-untyped-call]
         return output
 
     def ends_of_tiles(self, study_bytes: int) -> list[int]:
@@ -183,7 +185,8 @@ class TiledConvolution(torch.autograd.Function):
             return None, None, None, None
         is_plain = type(gradient) is Tensor and gradient.layout == torch.strided
         if is_plain and not (torch.is_grad_enabled() or gradient._is_zerotensor()):
-            return None, *tiles.backward(context, channels_last(gradient), inputs, weight)
+            with unwatched():
+                return None, *tiles.backward(context, channels_last(gradient), inputs, weight)
         assert tiles.gates is None  # only a user's code brings this about, so it is the trunk
         settings = [len(weight)], *tiles.layer.settings, False, [0], 1, tiles.wanted
         return None, *torch.ops.aten.convolution_backward(gradient, inputs, weight, *settings)
