@@ -19,12 +19,13 @@ class Computing(NamedTuple):
     sent_bytes: int = 0  # the activations of the hospital's batch
 
 
-def time_trunk(job: Job) -> Computing:
-    """On made-up scans, as many as the job's largest batch has."""
+def time_trunk(job: Job, most_studies: int | None = None, in_bfloat16: bool = False) -> Computing:
+    """On made-up scans, as many as the job's largest batch has, or else `most_studies`."""
     network = network_of(job)
-    scans = network.made_up_scans(max(job.batch_studies(name, 0) for name in job.hospitals))
+    studies = max(job.batch_studies(name, 0) for name in job.hospitals)
+    scans = network.made_up_scans(min(studies, most_studies or studies))
     activations = network.wire.pack(network.bottom.infer(network.bottom.initial, scans))
-    trunk = Trunk(job)
+    trunk = Trunk(job, in_bfloat16=in_bfloat16)
     return Computing(min(_through(trunk, activations, bytes)[0] for _ in range(2)))
 
 

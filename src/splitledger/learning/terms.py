@@ -75,14 +75,14 @@ def fingerprint(job: Job) -> str:
 def trunk_fingerprint(job: Job, trunk: Trunk) -> str:
     """This process and `trunk` must have the job's numerics."""
     release, numerics = version("torch").partition("+")[0], job.numerics
-    processor = "any processor with AVX2" if numerics.trunk == "portable" else _processor()
+    processor = "any processor with AVX2" if numerics.trunk == "portable" else processor_kind()
     profile = f"PyTorch {release}'s {numerics.trunk} kernels in {numerics.threads_a_pass} thread(s)"
     problem = f'the trunk fails with `numerics.trunk = "{numerics.trunk}"`'
     with blamed(job.network, problem, "Choose other numerics."):
         return f"{profile} on {processor} (fingerprint {_train_trunk(job, trunk)})"
 
 
-def _processor() -> str:
+def processor_kind() -> str:
     """Its make, its widest vectors, a digest of all its kinds of vector, and a core's caches."""
     has = torch.cpu.get_capabilities()
     make = str(has["cpu_name"]).partition(" ")[0]

@@ -34,7 +34,7 @@ from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.numerics import slowness_of
 from splitledger.learning.studies import Studies
 from splitledger.ledger.member.etcd import find_etcd
-from splitledger.operations import openssl
+from splitledger.operations import openssl, profiles
 from splitledger.operations.probe import Probed, probe
 from splitledger.protocol.disk_needs import spelt
 from splitledger.protocol.lease import is_tight, lease_for
@@ -119,6 +119,7 @@ class _Machine:
             "link": _Check(self._link, hospital, ("connections", "network")),
             "room": _Check(self._room, computing, ("disk", "network")),
             "compute": _Check(self._compute, computing, ("data", "network")),
+            "profile": _Check(self._profile, ("trunk",), ("compute",)),
             "lease": _Check(self._lease, computing, ("link", "compute")),
             "in_flight": _Check(self._in_flight, hospital, ("link", "compute")),
         }
@@ -336,7 +337,7 @@ class _Machine:
         """Before the numerics are tried, which is itself slow on the wrong processor."""
         if slowness := slowness_of(kernels := self._job.numerics.trunk):
             raise DoubtError(slowness)
-        return f"the processor suits {kernels} kernels"
+        return f"the processor can run {kernels} kernels"
 
     def _numerics(self) -> str:
         from splitledger.learning.terms import own_terms
@@ -394,6 +395,9 @@ class _Machine:
         words = f"on one core of this machine, a step takes {took.trunk_s:.2f} s in the trunk"
         own = f", and {took.hospital_s:.2f} s in the head and the bottom's backward pass"
         return words + own if took.hospital_s else words
+
+    def _profile(self) -> str:
+        return profiles.advice(self._job, self._computing_s)
 
     def _lease(self) -> str:
         lease_s, pass_s = self._job.lease_s, self._link_s + self._computing_s
