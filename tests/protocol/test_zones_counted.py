@@ -10,7 +10,7 @@ from splitledger.config.zones import NO_ZONES, Zones
 from splitledger.protocol.entries import Add, Drain, Enlist, Leave, Retire, Seal, Zoned
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.state import State
-from splitledger.trunk.replicas.teams import summer_of, team_of
+from splitledger.trunk.replicas.teams import team_of
 from tests.protocol.scripts import kinds, land, prepare, step
 from tests.protocol.test_machines_counted import begun, on
 
@@ -54,11 +54,11 @@ def test_a_server_that_the_zones_leave_out_is_no_second_zone() -> None:
     assert not machines.survive_a_loss(servers(0, 1), servers(0, 1, 2))
 
 
-def test_a_gradient_is_added_up_in_another_zone_than_its_servers() -> None:
+def test_a_gradient_can_be_added_up_in_every_zone() -> None:
     roster = zoned("NNNSSSWWW").roster
     for server in roster.ring:
-        first = summer_of(team_of(server, roster.ring, "trunk-0", roster.machines), "trunk-0", 0)
-        assert first == server or roster.machines.count_zones([first, server]) == 2
+        team = team_of(server, roster.ring, "trunk-0", roster.machines)
+        assert roster.machines.count_zones(team) == 3
 
 
 def test_only_later_zones_count_and_they_can_be_taken_away() -> None:

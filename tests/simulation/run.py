@@ -102,9 +102,7 @@ def simulate(whole_seed: int, tracing: bool = False) -> Result:
     if seed in STANDBY_SEEDS:
         shape = shape.mirrored(world.chance) if seed % 2 else shape
         as_if_large = ["states.STANDBY_BYTES", "versions._WORTH_A_THREAD_BYTES"]
-        as_if_large += [
-            f"{module}.SMALL_BYTES" for module in ("states", "versions", "rounds", "sums")
-        ]
+        as_if_large += [f"{module}.SMALL_BYTES" for module in ("states", "versions", "rounds")]
         always = {f"trunk.aggregation.{name}": 1 for name in as_if_large}
         shape = dataclasses.replace(shape, constants={**shape.constants, **always})
     if seed in LANE_SEEDS:

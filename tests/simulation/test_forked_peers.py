@@ -10,7 +10,6 @@ from splitledger.protocol import messages as m
 from splitledger.protocol import rights
 from splitledger.protocol.chunks import send_chunks
 from splitledger.protocol.entries import Pause, Resume, Retire, Stop, encode
-from splitledger.protocol.models import RoundFacts
 from splitledger.protocol.ports import Channel, LinkError
 from splitledger.protocol.steps import Blob, digest
 from tests.simulation.network import FakeNetwork
@@ -32,7 +31,7 @@ def openings_of(position: int, version: int, saved) -> list[m.Message]:
         *(m.Propose(order, seen) for order in (Retire(SITE), Stop())),
         *(m.Fetch(Blob("sum", "1", OTHER_HASH)), m.AddUp([step]), m.FetchVersion()),
         *(m.FetchLog(*seen), m.Inspect(seen), m.AskHoldings(0, True), m.Inventory(True, True)),
-        m.CheckRound(RoundFacts(version + 1, 1, 1.0, 0.0, 0.0)),
+        m.CheckRound(version + 1, saved.index + 1, saved.index + 2),
         *(m.PreVote(), m.Examine()),
     ]
 

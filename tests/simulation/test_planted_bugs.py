@@ -532,8 +532,8 @@ def one_late_step_weighs_its_whole_group_down(patch: Patch) -> None:
 @breaks("replay")
 def late_steps_summed_at_full_weight(patch: Patch) -> None:
     @around(patch, Sums, "total")
-    async def _(true, self, steps):
-        return await true([msgspec.structs.replace(saved, weight=1.0) for saved in steps])
+    async def _(true, self, steps, side):
+        return await true([msgspec.structs.replace(saved, weight=1.0) for saved in steps], side)
 
 
 @breaks("replay")

@@ -178,10 +178,10 @@ def test_no_early_grant_makes_a_step_staler_than_the_job_allows(monkeypatch) -> 
     """Such a job trains just as plain PyTorch does, however slow its rounds are."""
     total, propose, staleness = Sums.total, LogReader.propose, []
 
-    async def slowly(sums, steps):
+    async def slowly(sums, steps, side):
         staleness.extend(step.staleness for step in steps)
         await asyncio.sleep(0.7 * (len(staleness) % 5 == 0))
-        return await total(sums, steps)
+        return await total(sums, steps, side)
 
     async def late(reader, entry, **options):
         await asyncio.sleep(0.05 * (len(staleness) % 5 == 4))  # so that the ask overtakes the seal

@@ -26,10 +26,10 @@ JOB = Job(
 def test_steps_are_held_back_by_the_size_of_what_waits(monkeypatch, is_large: bool) -> None:
     total, is_stalled = Sums.total, [True]
 
-    async def stalled(sums: Sums, steps):
+    async def stalled(sums: Sums, steps, side):
         while is_stalled:
             await asyncio.sleep(0.1)
-        return await total(sums, steps)
+        return await total(sums, steps, side)
 
     monkeypatch.setattr(disk_needs, "_WAITING_BYTES", 1 if is_large else 1 << 30)
     with mock.patch.object(Sums, "total", stalled), serving(JOB) as alliance:

@@ -4,7 +4,9 @@ The oracle notices a wrong number as soon as it is in the log. So where one is t
 it is each later try that gives another.
 """
 
+import asyncio
 import contextlib
+import re
 from collections.abc import Iterator
 from unittest import mock
 
@@ -12,11 +14,14 @@ import pytest
 from msgspec.structs import replace
 
 from splitledger.hospital.rebuilding import Recomputed, Recomputer
-from splitledger.protocol.entries import Mark, Pause
+from splitledger.protocol.entries import Mark, Pause, Round
+from splitledger.trunk.aggregation import states as states_module
 from splitledger.trunk.aggregation.states import OtherBitsError, States
+from splitledger.trunk.aggregation.sums import Sums
+from splitledger.trunk.log.reader import LogReader
 from tests.simulation import machines
 from tests.simulation.machines import Alliance, Machine
-from tests.simulation.model import mix
+from tests.simulation.model import TrunkHashes, mix
 from tests.simulation.test_mirror_losses import BY_HAND, order, restart
 from tests.simulation.test_recoveries import run_for, saves_within
 from tests.simulation.test_snapshot_losses import serving
@@ -25,7 +30,7 @@ ROUND = 3
 
 
 @contextlib.contextmanager
-def trained() -> Iterator[tuple[Alliance, Machine, list[str]]]:
+def trained(servers: int = 3) -> Iterator[tuple[Alliance, Machine, list[str]]]:
     """Also yields what the hospitals stop with. A server that stops still ends the run."""
     said = []
 
@@ -34,7 +39,9 @@ def trained() -> Iterator[tuple[Alliance, Machine, list[str]]]:
         return None if machine.is_server else "hospital stopped"
 
     with (
-        serving(replace(BY_HAND, studies=(3_200_000, 3_200_000))) as alliance,
+        serving(
+            replace(BY_HAND, studies=(3_200_000, 3_200_000), trunk_servers=servers)
+        ) as alliance,
         mock.patch.object(Machine, "_excuse", excuse),
         mock.patch.object(alliance.oracle, "check_nothing_open"),
     ):
@@ -75,7 +82,7 @@ def test_a_hospital_rebuilds_past_one_server_that_miscomputes(faulty: str) -> No
 
 @pytest.mark.parametrize("lasts", [False, True], ids=["once", "always"])
 @pytest.mark.parametrize("where", ["weights", "optimiser"])
-@pytest.mark.parametrize("faulty", ["trunk-0", "trunk-2"], ids=["coordinator", "checker"])
+@pytest.mark.parametrize("faulty", ["trunk-0", "trunk-1"], ids=["coordinator", "checker"])
 def test_no_round_that_one_server_miscomputes_enters_the_log(
     faulty: str, where: str, lasts: bool
 ) -> None:
@@ -106,6 +113,71 @@ def test_no_round_that_one_server_miscomputes_enters_the_log(
         before = len(versions)
         run_for(alliance, 0.5)
         assert struck and len(versions) > before
+
+
+def as_if_large(monkeypatch: pytest.MonkeyPatch) -> None:
+    """There are then two checkers, and each changes its state in place."""
+    monkeypatch.setattr(states_module, "STANDBY_BYTES", 1)
+    monkeypatch.setattr(states_module, "SMALL_BYTES", 1)
+
+
+@pytest.mark.parametrize("is_large", [False, True], ids=["one checker", "two"])
+@pytest.mark.parametrize(("servers", "faulty"), [(2, 1), (3, 0), (3, 1), (6, 3), (6, 4), (6, 5)])
+def test_no_sum_that_one_server_adds_up_wrongly_enters_the_log(
+    monkeypatch, caplog, servers: int, faulty: int, is_large: bool
+) -> None:
+    """It errs in the same way each time, whether it adds for itself or for others."""
+    sound, name, is_faulty, struck = Sums._add_up, f"trunk-{faulty}", [True], []
+
+    async def wrong(sums: Sums, *given):
+        subtotal = await sound(sums, *given)
+        if sums._peers.name != name or not is_faulty:
+            return subtotal
+        struck.append(name)
+        return mix(subtotal)
+
+    if is_large:
+        as_if_large(monkeypatch)
+    with trained(servers) as (alliance, _, _), mock.patch.object(Sums, "_add_up", wrong):
+        versions = alliance.oracle.replay.versions
+        run_for(alliance, 5)
+        if servers == 2:  # of which neither can be outvoted
+            is_faulty.clear()
+        before = len(versions)
+        run_for(alliance, 1)
+        assert struck and len(versions) > before
+    blames = (
+        f"{name} computes round .* without help",
+        f"(differently from|lie with) {name}",
+        "of this server",
+    )
+    assert servers == 2 or any(re.search(each, caplog.text) for each in blames)
+
+
+def test_a_successor_proposes_the_round_that_it_has_checked(monkeypatch) -> None:
+    """Otherwise it would have up to 15 rounds to compute again, and so would the other checker."""
+    propose, sound, applied, lost = LogReader.propose, States._round, [], []
+
+    async def dying(reader, entry, **options):
+        if isinstance(entry, Round) and entry.server == "trunk-0" and entry.version % 16 == 9:
+            lost.append(entry.version)
+            await asyncio.Future()
+        return await propose(reader, entry, **options)
+
+    def counted(states: States, advance, before, total, facts):
+        applied.append((states._name, facts.number))
+        return sound(states, advance, before, total, facts)
+
+    as_if_large(monkeypatch)
+    monkeypatch.setattr(TrunkHashes, "advance_in_place", TrunkHashes.advance)  # which never fails
+    with trained() as (alliance, _, _):
+        monkeypatch.setattr(LogReader, "propose", dying)
+        monkeypatch.setattr(States, "_round", counted)
+        alliance.world.run(lambda: bool(lost))
+        alliance.servers[0].go_down(power=False)
+        run_for(alliance, 4)
+        assert len(alliance.oracle.replay.versions) > lost[0] + 16
+    assert len(applied) == len(set(applied))
 
 
 def test_a_snapshot_that_cannot_be_made_stops_no_coordinator() -> None:

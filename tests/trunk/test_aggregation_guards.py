@@ -16,24 +16,24 @@ from splitledger.config.timing import REMAKE_S, RETRY_S
 from splitledger.errors import FatalError
 from splitledger.protocol import points
 from splitledger.protocol.budget import SMALL_BYTES, Budget
-from splitledger.protocol.entries import TRUNK, Join, Mark, Part, Round, Saved
-from splitledger.protocol.messages import AddUp, Content, Recompute, Version
+from splitledger.protocol.entries import TRUNK, Mark, Part, Round, Saved
+from splitledger.protocol.messages import AddUp, CheckRound, Content, Recompute, Side, Version
 from splitledger.protocol.models import ModelError, NonFiniteError
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
 from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk import shared_memory
+from splitledger.trunk.aggregation.checks import Check
 from splitledger.trunk.aggregation.rounds import Rounds
-from splitledger.trunk.aggregation.running import RunningSubtotal
 from splitledger.trunk.aggregation.snapshots import Snapshots
 from splitledger.trunk.aggregation.states import STANDBY_BYTES, States
-from splitledger.trunk.aggregation.sums import Sums
+from splitledger.trunk.aggregation.sums import Sum, Sums
 from splitledger.trunk.aggregation.versions import Served, Versions
 from splitledger.trunk.passes.admission import Admission
 from splitledger.trunk.passes.computing import Computing
 from splitledger.trunk.passes.lanes import Lanes
 from splitledger.trunk.passes.serving import Passes
-from tests.protocol.scripts import DIGEST, B, prepare, save, step
+from tests.protocol.scripts import DIGEST, prepare, save, step
 from tests.protocol.test_timetable import idle_server
 from tests.simulation.model import Overflows, TrunkHashes
 from tests.trunk.lone import OPENING, T0, T1, T2, T3, T4, Lone, alone, encoded, started
@@ -51,8 +51,7 @@ async def run(function: Callable[..., object], *args: object) -> object:
 def sums_of(server: Lone) -> Sums:
     """Its gradients are so large that it reads the fewest at once."""
     parts = server.peers, server.replicas, server.blobs, server.network
-    running = RunningSubtotal(T0, server.archive, 3)
-    return Sums(MODEL, 1 << 30, *parts, mock.Mock(run=run), Waits(), running)
+    return Sums(MODEL, 1 << 30, *parts, mock.Mock(run=run), Waits())
 
 
 def states_of(server: Lone) -> States:
@@ -111,7 +110,8 @@ async def test_every_step_is_added_once_however_many_batches_a_sum_takes(server:
     server.others[T1].blobs = {saved.save.blob: gradient for saved, gradient in steps}
     subtotals = (MODEL.add(None, [(it.weight, data) for it, data in share]) for share in shares)
     expected = MODEL.add(None, [(1.0, subtotal) for subtotal in subtotals])
-    assert await sums_of(server).total([saved for saved, _ in steps]) == expected
+    summed = await sums_of(server).total([saved for saved, _ in steps], Side())
+    assert summed == Sum(expected, digest(expected))
 
 
 @alone
@@ -119,41 +119,22 @@ async def test_no_sum_is_made_without_a_gradient_that_cannot_be_found(server: Lo
     (saved, gradient), sums, channel = saved_at(T0, 0), sums_of(server), mock.AsyncMock()
     with pytest.raises(DeclinedError, match="not-found"):
         await sums.answer(channel, AddUp([saved]))
-    summing = await started(sums.total([saved]), 10 * RETRY_S)
+    summing = await started(sums.total([saved], Side()), 10 * RETRY_S)
     assert not summing.done() and len(server.others[T1].asked) <= 10
     await server.blobs.write(saved.save.blob, gradient)
     await sums.answer(channel, AddUp([saved]))
     channel.send.assert_awaited_once_with(Content(), subtotal := MODEL.add(None, [(1.0, gradient)]))
-    assert await summing == MODEL.add(None, [(1.0, subtotal)])
-
-
-@pytest.mark.parametrize(
-    ("first", "end", "reads"), [(0, 5, 0), (0, 6, 1), (0, 3, 3), (1, 5, 4)], ids=str
-)
-@alone
-async def test_a_running_subtotal_counts_only_if_it_begins_what_is_asked_for(
-    server: Lone, first: int, end: int, reads: int
-) -> None:
-    sums, channel, gradients = sums_of(server), mock.AsyncMock(), [b"%d" % n for n in range(6)]
-    server.state.coordinator = T1
-    await started(sums.keep_adding())
-    for number, gradient in enumerate(gradients):
-        entry = replace(prepare(step(number)), shard=(T0, T1), trunk_digest=digest(gradient))
-        await server.blobs.write(entry.blob, gradient)
-        server.state.unapplied.append(Saved(entry, number, 1 / (1 + number), 0.0))
-    server.reads(Join(B, 2, DIGEST, ()))  # any entry, so that it looks at the state again
-    await asyncio.sleep(RETRY_S)  # in which it adds five steps, as no round has more
-    steps = server.state.unapplied[first:end]
-    with mock.patch.object(sums, "_read", wraps=sums._read) as read:
-        await sums.answer(channel, AddUp(steps))
-    expected = MODEL.add(None, [(each.weight, gradients[each.index]) for each in steps])
-    channel.send.assert_awaited_once_with(Content(), expected)
-    assert read.call_count == reads
+    assert (await summing).data == MODEL.add(None, [(1.0, subtotal)])
 
 
 # Rounds.
 
-UNCHECKED = mock.Mock(ask=mock.AsyncMock(return_value=None))  # as with one server
+UNCHECKED = mock.AsyncMock(  # as with one server
+    end_of=lambda *_: None,
+    begin=lambda version, steps: Check(
+        CheckRound(version, steps[0].index, steps[-1].index + 1), steps
+    ),
+)
 
 
 async def closing(server: Lone, steps: int, round_steps: int = 1) -> mock.Mock:
@@ -162,7 +143,7 @@ async def closing(server: Lone, steps: int, round_steps: int = 1) -> mock.Mock:
     await server.follows_the_ledger()
     versions = mock.Mock(wraps=versions_of(server), weights_bytes=1)
     versions.states = states = mock.Mock(wraps=states_of(server))
-    sums = mock.Mock(total=mock.AsyncMock(return_value=TOTAL))
+    sums = mock.Mock(total=mock.AsyncMock(return_value=Sum(TOTAL, digest(TOTAL))))
     parts = server.archive, server.reader, server.peers, server.replicas
     rounds = Rounds(round_steps, *parts, versions, states, sums, UNCHECKED)
     server.closing = asyncio.create_task(rounds.run())
@@ -205,7 +186,7 @@ async def test_a_round_is_offered_proposed_until_it_lands_and_remembered(server:
     after = MODEL.advance(INITIAL, TOTAL, server.archive.closed(1).facts)
     said, served = Version(1, (T1, T2, T3, T4)), MODEL.served(after)
     versions.offer.assert_called_once_with(said, served, digest(served))
-    versions.states.keep_as_latest.assert_called_once_with(1, after)
+    assert versions.states.at_hand(1) == after
 
 
 @alone
@@ -240,7 +221,7 @@ async def test_a_state_whose_round_has_lost_is_neither_remembered_nor_built_on(
     versions = await closing(server, 2)
     server.reader.propose = mock.AsyncMock(side_effect=lose)
     await asyncio.sleep(0.5)
-    assert server.state.version == 1 and not versions.states.keep_as_latest.called
+    assert server.state.version == 1 and not versions.states.at_hand(1)
     assert [call.args[0].version for call in server.reader.propose.await_args_list] == [1]
 
 
@@ -349,7 +330,7 @@ async def test_a_successor_is_not_blamed_while_it_makes_earlier_rounds_again(ser
     server.reads(save(step(15), private_version=15))
     states = dataclasses.replace(states_of(server), _workers=mock.Mock(run=slowly))
     parts = server.archive, server.reader, server.peers, server.replicas
-    sums = mock.Mock(total=lambda _: asyncio.Event().wait())
+    sums = mock.Mock(total=lambda *_: asyncio.Event().wait())
     rounds = Rounds(1, *parts, versions_of(server), states, sums, UNCHECKED)
     await started(rounds.watch())
     await started(rounds.run())
@@ -539,7 +520,11 @@ async def most_at_once(server: Lone, work: Callable[[], Awaitable[object]]) -> i
 async def test_the_sums_of_a_large_trunk_hold_only_a_few_gradients_at_once(server: Lone) -> None:
     steps = [saved_at(f"lost-{n % 12}", n)[0] for n in range(96)]
     sums = sums_of(server)
-    assert 0 < await most_at_once(server, lambda: every(sums.total(steps) for _ in range(3))) <= 8
+    assert (
+        0
+        < await most_at_once(server, lambda: every(sums.total(steps, Side()) for _ in range(3)))
+        <= 8
+    )
 
 
 @alone

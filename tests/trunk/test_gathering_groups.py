@@ -51,7 +51,7 @@ class Bench:
         self.stored.clear()
         return self
 
-    async def keep_gradient(self, blob, data, serials, turn):
+    async def keep_gradient(self, blob, data, serials):
         assert digest(data) == blob.digest
         self.storing += 1
         self.most_storing = max(self.most_storing, self.storing)

@@ -118,10 +118,10 @@ async def test_a_slow_disk_is_waited_for_only_if_it_is_needed(server: Lone) -> N
 
     server.hears_of(T0, T1, T2)
     server.others[T2].delay_s = 5 * SLOW_S
-    assert await kept_in_s(0, T0, T1) == 1 and server.peers.is_suspected(T2)
-    assert await kept_in_s(1, T0, T1) == 0.1
+    assert await kept_in_s(0, T1, T0) == 1 and server.peers.is_suspected(T2)
+    assert await kept_in_s(1, T1, T0) == 0.1
     server.disk.failing = 1
-    assert await kept_in_s(2, T2, T1) == 5
+    assert await kept_in_s(2, T1, T2) == 5
     assert list(server.others[T2].blobs) == [gradient(2)] and not server.others[T3].asked
 
 

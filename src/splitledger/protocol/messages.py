@@ -39,7 +39,6 @@ from splitledger.protocol.entries import (
     Tagged,
 )
 from splitledger.protocol.generations import Generation
-from splitledger.protocol.models import RoundFacts
 from splitledger.protocol.notices import Answer, Notice, RunId, ServerName, SiteNotice
 from splitledger.protocol.release import NUMBERS
 from splitledger.protocol.roster import Roster
@@ -404,7 +403,6 @@ class Store(Tagged, frozen=True):
     # sender may have missed a revocation, but then a server on any other machine has it.
     serials: tuple[bytes, ...] = ()
     more_bytes: _MoreBytes = 0
-    is_read_soon: bool = False  # as this server is to add the gradient up
 
 
 class Fetch(Tagged, frozen=True):
@@ -435,16 +433,24 @@ class AddUp(Tagged, frozen=True):
     is_early: bool = False  # the caller will say `Done` when it has memory for the answer
 
 
+class Side(msgspec.Struct, frozen=True, array_like=True):
+    """Says how one server is to make a round: see `trunk/aggregation/sides.py`."""
+
+    helpers: tuple[str, ...] = ()  # the only other servers that may add up for it
+    is_doubted: bool = False  # so it begins from the checkpoint, and checks its helpers
+
+
 class CheckRound(Tagged, frozen=True):
-    """Asks a server to apply a round that is not in the log yet. It answers `RoundDigests`.
+    """Asks a server to make a round that is not in the log yet. It answers `RoundDigests`."""
 
-    The round's sum follows as `Content`, so that the check need not wait for any disk.
-    """
-
-    facts: RoundFacts
+    version: Number
+    start: Number  # how many saved steps come before the round
+    end: Number
+    side: Side = Side()
 
 
 class RoundDigests(Tagged, frozen=True):
+    sum: Digest
     served: Digest
     state: Digest  # as a wrong bit in the optimiser would show only in later weights
 

@@ -264,12 +264,10 @@ class Blobs(Protocol):
         The last chunk of one that is not whole is withheld.
         """
 
-    async def write(self, blob: Blob, data: Buffer, is_read_soon: bool = False) -> None:
+    async def write(self, blob: Blob, data: Buffer) -> None:
         """Durable on return. Once it is cancelled, it no longer holds on to `data`."""
 
-    async def receive(
-        self, blob: Blob, size_bytes: int, fill: Fill, peer: str, is_read_soon: bool = False
-    ) -> None:
+    async def receive(self, blob: Blob, size_bytes: int, fill: Fill, peer: str) -> None:
         """Does what `write` does, with chunks that come from `peer` as there is memory for them."""
 
     async def drop(self, blobs: Sequence[Blob]) -> None: ...

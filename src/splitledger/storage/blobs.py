@@ -71,7 +71,6 @@ class Draft:
     """A blob that is being written."""
 
     blob: Blob
-    is_read_soon: bool = False  # so it should stay in the page cache
     so_far: blake3 = field(default_factory=blake3)
     file: FileIO | None = None
     source: memoryview | None = None  # of the next chunk, unless that has been filled already
@@ -172,23 +171,21 @@ class BlobStore:
                 self._turns.end(peer)
         return True
 
-    async def write(self, blob: Blob, data: Buffer, is_read_soon: bool = False) -> None:
+    async def write(self, blob: Blob, data: Buffer) -> None:
         async def fill(chunk: slice, room: memoryview) -> None:
             if chunk.stop < len(data):
                 draft.source = memoryview(data)[chunk]
             else:  # so that the last chunk is written even if the caller leaves
                 room[:] = memoryview(data)[chunk]
 
-        draft = Draft(blob, is_read_soon)
+        draft = Draft(blob)
         try:
             await self._receive(draft, len(data), fill, "")
         finally:
             draft.source = None
 
-    async def receive(
-        self, blob: Blob, size_bytes: int, fill: Fill, peer: str, is_read_soon: bool = False
-    ) -> None:
-        await self._receive(Draft(blob, is_read_soon), size_bytes, fill, peer)
+    async def receive(self, blob: Blob, size_bytes: int, fill: Fill, peer: str) -> None:
+        await self._receive(Draft(blob), size_bytes, fill, peer)
 
     async def _receive(self, draft: Draft, size_bytes: int, fill: Fill, peer: str) -> None:
         def end_turn(written: asyncio.Task[None]) -> None:
@@ -316,7 +313,7 @@ class BlobFiles:
             if is_last and draft.so_far.digest(DIGEST_BYTES) != blob.digest:
                 raise OSError(f"{blob.kind} {blob.label} does not match its digest")
             draft.file = file = draft.file or _new_draft(path)
-            _append(file, memoryview(chunk), is_cached=draft.is_read_soon)
+            _append(file, memoryview(chunk), is_cached=blob.kind == "gradient")  # to be added up
             if not is_last:
                 return
             os.fsync(file.fileno())

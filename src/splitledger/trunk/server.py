@@ -45,10 +45,10 @@ from splitledger.protocol.ports import (
 from splitledger.protocol.rights import may_propose
 from splitledger.protocol.screening import could_count
 from splitledger.protocol.timetable import Means, Situation, offer
+from splitledger.trunk.aggregation.checker import Checker
 from splitledger.trunk.aggregation.checks import Checks
 from splitledger.trunk.aggregation.pruning import Pruning
 from splitledger.trunk.aggregation.rounds import Rounds
-from splitledger.trunk.aggregation.running import RunningSubtotal
 from splitledger.trunk.aggregation.states import States
 from splitledger.trunk.aggregation.sums import Sums
 from splitledger.trunk.aggregation.versions import Versions
@@ -117,22 +117,13 @@ class TrunkServer(Keeper):
             model, archive, peers, replicas, states, network, workers, waits, job.epochs > 1
         )
         weights_bytes = versions.weights_bytes
-        running = RunningSubtotal(name, archive, job.round_steps)
         self._sums = sums = Sums(
-            model,
-            weights_bytes,
-            peers,
-            replicas,
-            blobs,
-            network,
-            workers,
-            waits,
-            running,
-            ports.aside,
+            model, weights_bytes, peers, replicas, blobs, network, workers, waits, ports.aside
         )
-        self._checks = Checks(weights_bytes, archive, peers, replicas, states, network, waits)
+        self._checker = Checker(archive, replicas, versions, states, sums)
+        checks = Checks(archive, peers, versions, self._checker, network, waits)
         self._rounds = Rounds(
-            job.round_steps, archive, reader, peers, replicas, versions, states, sums, self._checks
+            job.round_steps, archive, reader, peers, replicas, versions, states, sums, checks
         )
         self._reserve = Reserve(peers, versions, ports.disk, waits)
         self._room = Room(job, state, reader, peers, versions, ports.disk, network, waits)
@@ -235,7 +226,6 @@ class TrunkServer(Keeper):
                 self._watch.run(),
                 self._groups.run(),
                 self._rounds.watch(),
-                self._sums.keep_adding(),
                 self._states.stand_by(self._election.is_next, self._versions.weights_bytes),
                 self._snapshots.keep_holding(),
                 self._repair.run(),
@@ -346,7 +336,7 @@ class TrunkServer(Keeper):
             case messages.AddUp():
                 await self._sums.answer(channel, opening)
             case messages.CheckRound():
-                await self._checks.answer(channel, opening)
+                await self._checker.answer(channel, opening)
             case messages.Version() | messages.FetchVersion():
                 await self._versions.answer(channel, opening)
             case messages.CheckIn():

@@ -1,125 +1,258 @@
-"""Has each round computed again in another zone, before the coordinator proposes it.
+"""Has each round made in another zone too, before the coordinator proposes it.
 
-One wrong bit in an update would give a version that no other server can make again, and so spoil
-the job for good. So a *checker* applies the round's sum to a state of its own, and the round
-is proposed only if both have the same digests. If they differ, neither knows which of them is
-wrong. Both then forget their states, and the next try goes to another checker. A coordinator that
-is always wrong closes no round, and is replaced like one that is slow.
+One wrong bit in a sum or an update would spoil the job for good. So *checkers* add up and apply
+every round for themselves, at the same time as the coordinator (`checker.py`). The round is
+proposed as soon as one of them has the same digests of the sum, the weights and the whole state.
 
-A checker keeps its state from round to round, so the coordinator stays with one that answers.
+The first checker is the server that is next in line, which can therefore take over at once. A
+trunk whose state is slow to make again has a second, in a third zone, so that any one of the three
+can be lost without a pause. If the answers fail, differ or are late, a further server is asked.
+
+A server that differs from two others is *doubted*: it makes its next round from the checkpoint, and
+checks its helpers. If it differs even then, the fault is its own, and it is named. Where nobody
+agrees, all are doubted. A coordinator that is always wrong is replaced like one that is slow.
 """
 
 import asyncio
+import contextlib
 import logging
-from asyncio import FIRST_COMPLETED
-from dataclasses import dataclass
+import math
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
-from splitledger.concurrency import Waits, now_s, stop
-from splitledger.config.timing import ANSWER_S, RETRY_S
-from splitledger.protocol import chunks
-from splitledger.protocol.messages import CheckRound, Content, RoundDigests
-from splitledger.protocol.models import Buffer, ModelError, RoundFacts
-from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network
-from splitledger.protocol.steps import Blob
-from splitledger.trunk import shared_memory
-from splitledger.trunk.aggregation.states import OtherBitsError, States
+from msgspec.structs import replace
+
+from splitledger.concurrency import Signal, Waits, now_s, race, stop
+from splitledger.config.timing import RETRY_S, SUSPECT_S
+from splitledger.protocol.entries import Saved
+from splitledger.protocol.messages import CheckRound, RoundDigests, Side
+from splitledger.protocol.ports import LinkError, Network
+from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
+from splitledger.trunk.aggregation.checker import Checker
+from splitledger.trunk.aggregation.sides import sides_of
+from splitledger.trunk.aggregation.states import needs_a_standby
+from splitledger.trunk.aggregation.sums import SHUNNED_S
+from splitledger.trunk.aggregation.versions import Versions
 from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.membership.peers import Peers
-from splitledger.trunk.replicas.placement import FEWEST_REPLICAS, Replicas, patience_s
+from splitledger.trunk.replicas.placement import FEWEST_REPLICAS, patience_s
 
 log = logging.getLogger(__name__)
 
 
+class _Asked(NamedTuple):
+    side: Side
+    at_s: float
+
+
+@dataclass(eq=False)
+class Check:
+    """The check of one round."""
+
+    own: CheckRound  # with the coordinator's side
+    steps: list[Saved]
+    asked: dict[str, _Asked] = field(default_factory=dict)
+    answers: dict[str, RoundDigests | None] = field(default_factory=dict)  # None if it has failed
+    agreed: RoundDigests | None = None
+
+    @property
+    def helpers(self) -> set[str]:
+        """Of all sides."""
+        sides = self.own.side, *(each.side for each in self.asked.values())
+        return {server for side in sides for server in side.helpers}
+
+
 @dataclass
 class Checks:
-    _weights_bytes: int
     _log: LogView
     _peers: Peers
-    _replicas: Replicas
-    _states: States
+    _versions: Versions
+    _checker: Checker
     _network: Network
     _waits: Waits
 
     def __post_init__(self) -> None:
-        self._last = ""  # that has agreed
-        self._differed_s: dict[str, float] = {}
-        self._took_s = 0.0  # the last check
+        self._state = self._log.state
+        self._usual: list[str] = []  # the last round's checkers, which have a state at hand
+        self._doubted: set[str] = set()
+        self._failed_s: dict[str, float] = {}
+        self._resting_until_s: dict[str, float] = {}
+        self._waited_s = 0.0  # for the last round's checker, after this server was done
+        self._hearing: set[asyncio.Task[None]] = set()
+        self._heard = Signal()
 
-    async def ask(self, facts: RoundFacts, total: Buffer) -> tuple[str, RoundDigests] | None:
-        """Returns a checker and its digests, or None if the run has no other server.
+    def end_of(self, version: int, start: int) -> int | None:
+        """Returns where a round should end, if a checker may have applied it already."""
+        return self._checker.end_of(version, start)
 
-        When an answer is late, the next server is asked too.
-        """
-        asking: dict[asyncio.Task[RoundDigests | None], str] = {}
-        tried: list[str] = []
-        began_s, wait_s = now_s(), max(patience_s(self._weights_bytes), 2 * self._took_s)
-        try:
-            with self._waits.on(f"a server in another zone to check round {facts.number}"):
-                while checkers := self._checkers():
-                    if server := next((each for each in checkers if each not in tried), None):
-                        tried.append(server)
-                        asking[asyncio.create_task(self._ask(server, facts, total))] = server
-                    else:
-                        await asyncio.sleep(RETRY_S)
-                        tried = [*asking.values()]
-                    if asking:
-                        await asyncio.wait(asking, timeout=wait_s, return_when=FIRST_COMPLETED)
-                    for task in [each for each in asking if each.done()]:
-                        server = asking.pop(task)
-                        if digests := task.result():
-                            self._last, self._took_s = server, now_s() - began_s
-                            return server, digests
-        finally:
-            await stop(*asking)
+    def begin(self, version: int, steps: list[Saved]) -> Check:
+        """Sets the checkers to work."""
+        peers, self._usual = self._peers, self._choose()
+        appliers, turn = [peers.name, *self._usual], version // CHECKPOINT_ROUNDS
+        sides = sides_of(steps, appliers, self._is_able, peers.machines, turn)
+        side = self._side(peers.name, sides[peers.name])
+        check = Check(CheckRound(version, steps[0].index, steps[-1].index + 1, side), steps)
+        self._checker.note(check.own)
+        for server in self._usual:
+            self._ask(check, server, sides[server])
+        return check
+
+    async def confirm(self, check: Check, own: RoundDigests) -> bool:
+        """Returns whether a checker has the same digests. If not, the round must be begun again."""
+        began_s = now_s()
+        wait_s = max(patience_s(self._versions.weights_bytes) / 2, 2 * self._waited_s)
+        late_s = began_s + wait_s
+        with self._waits.on(f"a server in another zone to check round {check.own.version}"):
+            while own not in check.answers.values() and (candidates := self._candidates()):
+                if now_s() < late_s and self._awaited(check):
+                    heard, until_s = len(check.answers), min(RETRY_S, late_s - now_s())
+                    await self._heard.until(lambda: len(check.answers) > heard, until_s)  # noqa: B023
+                    continue
+                for server in self._awaited(check):
+                    self._rest(server, SUSPECT_S)
+                    wait_s, self._waited_s = 2 * wait_s, now_s() - began_s
+                if not await self._ask_another(check, own, candidates):
+                    return False
+                late_s = now_s() + wait_s
+        self._waited_s = now_s() - began_s
+        # A doubted checker needs the round's gradients for longer, and the log would free them.
+        doubted = [each for each in self._awaited(check) if check.asked[each].side.is_doubted]
+        await self._heard.until(lambda: check.answers.keys() >= {*doubted}, late_s - now_s())
+        check.agreed = own
+        self._heard.notify()
+        return True
+
+    async def give_up(self) -> None:
+        """Ends all checks that are under way."""
+        await stop(*self._hearing)
+
+    def _choose(self) -> list[str]:
+        zone_of, candidates = self._peers.machines.zone_of, self._candidates()
+        chosen = candidates[:1]
+        if needs_a_standby(self._versions.weights_bytes):
+            fit = [each for each in candidates[1:] if self._is_fit(each)]
+            fit.sort(key=lambda s: (zone_of(s) == zone_of(chosen[0]), s not in self._usual))
+            chosen += fit[:1]
+        return chosen
+
+    def _candidates(self) -> list[str]:
+        """Returns the servers whose word would count, the best first."""
+        peers, keepers, at_s = self._peers, self._peers.keepers(0), now_s()
+
+        def is_apart(server: str) -> bool:
+            return peers.machines.are_enough([peers.name, server], FEWEST_REPLICAS, keepers)
+
+        def rank(server: str) -> tuple[bool, float]:
+            return not peers.is_live(server), max(at_s, self._resting_until_s.get(server, at_s))
+
+        others = [
+            each for each in peers.successors(peers.name) if peers.is_live(each) or each in keepers
+        ]
+        # None is known to be apart from a server that the zones leave out.
+        return sorted([*filter(is_apart, others)] or others, key=rank)
+
+    def _is_able(self, server: str) -> bool:
+        return self._peers.is_live(server) and not self._peers.is_slow(server)
+
+    def _is_fit(self, server: str) -> bool:
+        return self._is_able(server) and self._resting_until_s.get(server, -math.inf) <= now_s()
+
+    def _rest(self, server: str, for_s: float) -> None:
+        self._failed_s[server], self._resting_until_s[server] = now_s(), now_s() + for_s
+
+    def _awaited(self, check: Check) -> list[str]:
+        """Returns those that have yet to answer, and have not failed another round meanwhile."""
+        return [
+            server
+            for server, asked in check.asked.items()
+            if server not in check.answers and self._failed_s.get(server, -math.inf) <= asked.at_s
+        ]
+
+    async def _ask_another(self, check: Check, own: RoundDigests, candidates: list[str]) -> bool:
+        """Returns False if no further answer could confirm this server's digests."""
+        peers, helpers, taken = self._peers, check.own.side.helpers, check.helpers
+        differing = {server: theirs for server, theirs in check.answers.items() if theirs}
+        unasked = [each for each in candidates if each not in check.asked]
+        unasked.sort(key=lambda each: (not self._is_fit(each), each in helpers, each in taken))
+        is_one_left = any(peers.is_live(each) and each not in helpers for each in unasked[:1])
+        if len(differing) > 1 or (differing and not is_one_left):
+            self._note_difference(check, differing)
+            return False
+        if not unasked:
+            await asyncio.sleep(RETRY_S)
+            for server in [each for each in check.answers if not check.answers[each]]:
+                del check.asked[server], check.answers[server]
+            return True
+        if (server := unasked[0]) in helpers:  # its word cannot count, but the next try's can
+            return False
+        taken |= {peers.name, *check.asked}
+        free = {each for each in peers.ring(0) if self._is_able(each)} - taken
+        sides = sides_of(check.steps, [server], free.__contains__, peers.machines, turn=0)
+        self._ask(check, server, sides[server])
+        return True
+
+    def _note_difference(self, check: Check, differing: dict[str, RoundDigests]) -> None:
+        are_alike = len(differing) > len(set(differing.values()))
+        is_outvoted = are_alike and check.helpers.isdisjoint(differing)
+        log.error(
+            "computes round %d again, as it has come to other digests than %s. If this goes on, "
+            "check the memory and the processor of %s",
+            check.own.version,
+            " and ".join(differing),
+            "this server" if is_outvoted and check.own.side.is_doubted else "these servers",
+        )
+        self._doubted |= {self._peers.name, *(() if is_outvoted else differing)}
+
+    def _side(self, applier: str, helpers: tuple[str, ...]) -> Side:
+        is_doubted = applier in self._doubted
+        self._doubted.discard(applier)
+        return Side(helpers, is_doubted)
+
+    def _ask(self, check: Check, server: str, helpers: tuple[str, ...]) -> None:
+        check.asked[server] = asked = _Asked(self._side(server, helpers), now_s())
+        self._hearing.add(task := asyncio.create_task(self._hear(check, server, asked)))
+        task.add_done_callback(self._hearing.discard)
+
+    async def _hear(self, check: Check, server: str, asked: _Asked) -> None:
+        """Goes on for a round or two after another checker has agreed."""
+        request = replace(check.own, side=asked.side)
+        theirs = await race(self._answer_of(server, request), self._until_past(request))
+        check.answers[server] = theirs
+        self._heard.notify()
+        if not theirs and (asked.side.is_doubted or not check.agreed):
+            self._rest(server, SUSPECT_S)
+            self._doubted |= {server} if asked.side.is_doubted else set()
+        await self._heard.until(lambda: check.agreed or check.asked.get(server) is not asked)
+        if not check.agreed:
+            return
+        if theirs == check.agreed:
+            self._resting_until_s.pop(server, None)
+        elif self._peers.is_live(server):
+            self._versions.send(request.version, server)
+        if theirs and theirs != check.agreed:
+            self._doubt(server, request)
+
+    def _doubt(self, server: str, request: CheckRound) -> None:
+        helpers = " or ".join(request.side.helpers)
+        words = "%s computes round %d differently from two other servers, "
+        if request.side.is_doubted:
+            words += "even from the checkpoint and without help. Check its memory and its processor"
+            self._rest(server, SHUNNED_S)
+        else:
+            words += "and will begin again from the checkpoint"
+            words += f". The fault may also lie with {helpers}" if helpers else ""
+        log.error(words, server, request.version)
+        self._doubted.add(server)
+
+    async def _answer_of(self, server: str, request: CheckRound) -> RoundDigests | None:
+        with contextlib.suppress(LinkError):
+            async with self._network.dial(server) as channel:
+                await channel.send(request)
+                return await channel.receive(RoundDigests)
         return None
 
-    def note_difference(self, checker: str, version: int) -> None:
-        log.error(
-            "computes round %d again, as %s has come to other weights. If this goes on, check the "
-            "memory and the processor of the server that is always one of the two",
-            version,
-            checker,
-        )
-        self._differed_s[checker], self._last = now_s(), ""
-
-    def _checkers(self) -> list[str]:
-        """The standby comes late, as a round that it has begun to check uses up its state."""
-        peers = self._peers
-        ring = peers.ring(peers.name)
-        apart = [
-            server
-            for server in reversed(ring[1:])
-            if peers.machines.are_enough([peers.name, server], FEWEST_REPLICAS, peers.keepers(0))
-        ]
-        apart.sort(key=lambda each: (each != self._last, self._differed_s.get(each, -1.0)))
-        return peers.best_first(apart)
-
-    async def _ask(self, server: str, facts: RoundFacts, total: Buffer) -> RoundDigests | None:
-        try:
-            async with self._network.dial(server) as channel:
-                await channel.send(CheckRound(facts))
-                said = Content(chunks.after_first_chunk(len(total)))
-                await chunks.send_chunks(channel, said, total)
-                return await channel.receive(RoundDigests)
-        except LinkError:
-            return None
-
-    async def answer(self, channel: Channel, request: CheckRound) -> None:
-        async def fetch(blob: Blob) -> Buffer:
-            if data := await self._replicas.fetch(blob):
-                return data
-            raise DeclinedError("not-found")
-
-        room = shared_memory.allocate(await chunks.announced_bytes(channel))
-        total = await chunks.receive_chunks(channel, room)
-        state, before = self._log.state, request.facts.number - 1
-        await self._log.until(lambda: state.version >= before, ANSWER_S)
-        if state.version != before or state.coordinator == self._peers.name:
-            raise DeclinedError("not-ready")
-        try:
-            digests = await self._states.check(total, request.facts, fetch)
-        except (OtherBitsError, ModelError) as error:
-            log.error("cannot check round %d. %s", request.facts.number, error)
-            self._states.forget()
-            raise DeclinedError("model-failed") from None
-        await channel.send(digests)
+    async def _until_past(self, request: CheckRound) -> RoundDigests | None:
+        """A doubted server has up to a checkpoint's rounds to compute first."""
+        last = request.version + (2 * CHECKPOINT_ROUNDS if request.side.is_doubted else 1)
+        await self._log.until(lambda: self._state.version > last)
+        return None

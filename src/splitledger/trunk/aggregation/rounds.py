@@ -1,8 +1,8 @@
 """Turns saved steps into the next version of the trunk, on the coordinator.
 
 Closing a round is: add up its gradients, take one optimiser step, store the sum as three replicas,
-have the result checked (`checks.py`) and propose `Round`. That is a pure function of the log, so if
-two servers do it, the first entry to land counts and the other's work is wasted, nothing worse.
+hear that a checker has the same result (`checks.py`), and propose `Round`. That is a pure function
+of the log. So if two servers do it, the first entry counts and the other's work is only wasted.
 
 Two loops run side by side, because a sum takes as long as its slowest server. `_sum_from` chooses
 each round's steps and starts its sum, and `_close_from` takes the sums in order. While the second
@@ -13,23 +13,21 @@ import asyncio
 import collections
 import itertools
 from dataclasses import dataclass
-from typing import Literal, NamedTuple, NoReturn
+from typing import NamedTuple, NoReturn
 
 from splitledger.concurrency import Signal, now_s, race, stop
 from splitledger.config.timing import ROUND_S, SLOW_S
 from splitledger.protocol.budget import SMALL_BYTES
 from splitledger.protocol.entries import Round, Saved
 from splitledger.protocol.groups import whole_groups
-from splitledger.protocol.messages import RoundDigests, Version
-from splitledger.protocol.models import Buffer
+from splitledger.protocol.messages import Version
 from splitledger.protocol.points import reach
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, round_span
 from splitledger.protocol.steps import Blob
-from splitledger.trunk.aggregation.checks import Checks
+from splitledger.trunk.aggregation.checks import Check, Checks
 from splitledger.trunk.aggregation.states import States
-from splitledger.trunk.aggregation.sums import Sums
+from splitledger.trunk.aggregation.sums import Sum, Sums
 from splitledger.trunk.aggregation.versions import Versions
-from splitledger.trunk.hashing import digest_by_chunks
 from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers
@@ -40,7 +38,8 @@ SUMS_AT_ONCE = 3  # of a small trunk. A large one has room for one, beside the o
 
 class _Summing(NamedTuple):
     steps: list[Saved]
-    total: asyncio.Task[Buffer]
+    check: Check
+    total: asyncio.Task[Sum]
 
 
 @dataclass
@@ -104,16 +103,17 @@ class Rounds:
 
     async def _lead(self) -> None:
         """Closes one round after another, for as long as the log takes them from this server."""
-        base, summing = self._built_on, collections.deque[_Summing]()
-        self._is_computing = False
+        summing = collections.deque[_Summing]()
+        first, self._is_computing = self._state.version + 1, False
         try:
             await race(
-                self._sum_from(base.steps if base else 0, summing),
-                self._close_from(base.version + 1 if base else 1, summing),
+                self._sum_from(first, self._state.applied, summing),
+                self._close_from(first, summing),
                 self._pass_on_entries(),
             )
         finally:
             await stop(*(each.total for each in summing))
+            await self._checks.give_up()
 
     async def _pass_on_entries(self) -> None:
         while True:
@@ -121,7 +121,9 @@ class Rounds:
             await self._log.until(lambda: self._state.position > position)  # noqa: B023
             self._moved.notify()
 
-    async def _sum_from(self, start: int, summing: collections.deque[_Summing]) -> NoReturn:
+    async def _sum_from(
+        self, version: int, start: int, summing: collections.deque[_Summing]
+    ) -> NoReturn:
         """Begins to add up each round as soon as it is due."""
         state, (fewest, most) = self._state, round_span(self._round_steps)
         at_once = SUMS_AT_ONCE if self._versions.weights_bytes <= SMALL_BYTES else 1
@@ -131,68 +133,64 @@ class Rounds:
 
         def is_due() -> bool:
             is_busy = self._is_computing or any(each.total.done() for each in summing)
-            is_full = state.saved >= end_at(most if is_busy else fewest)
+            is_full = state.saved >= end_at(most if is_busy and not earlier_end else fewest)
             return is_full and state.applied <= start and len(summing) < at_once
 
         while True:
+            earlier_end = self._checks.end_of(version, start)
             await self._moved.until(is_due)
-            steps = whole_groups(state.unapplied[start - state.applied :], end_at(most) - start)
-            summing.append(_Summing(steps, asyncio.create_task(self._sums.total(steps))))
+            end = min(end_at(most), earlier_end or end_at(most))
+            steps = whole_groups(state.unapplied[start - state.applied :], end - start)
+            check = self._checks.begin(version, steps)
+            total = asyncio.create_task(self._sums.total(steps, check.own.side))
+            summing.append(_Summing(steps, check, total))
             self._moved.notify()
-            start += len(steps)
+            version, start = version + 1, start + len(steps)
 
     async def _close_from(self, first: int, summing: collections.deque[_Summing]) -> None:
         """Returns once the log has taken another server's round in place of its own.
 
-        It also returns if a checker has come to other digests, so that all is computed again.
+        It also returns if no checker has confirmed a round, so that the round is begun again.
         """
         await self._states.catch_up(first - 1)
         for version in itertools.count(first):
             await self._moved.until(lambda: summing)
             await summing[0].total
             self._is_computing = True
-            trunk = await self._close(version, summing.popleft())
-            if trunk is None or self._state.newest != self._proposed:
+            is_proposed = await self._close(version, summing.popleft())
+            self._states.settle()
+            if not is_proposed or self._state.newest != self._proposed:
                 break
             self._built_on = self._proposed
-            self._states.keep_as_latest(version, trunk)
 
-    async def _close(self, version: int, summed: _Summing) -> Buffer | None:
-        """Returns the state that it proposed, once the log has a round of this number."""
+    async def _close(self, version: int, summing: _Summing) -> bool:
+        """Returns whether it has proposed the round. If so, the log has one of this number."""
         reach("trunk.round-summed")
-        steps, total = summed.steps, summed.total.result()
-        facts = self._state.round_facts(version, steps)
-        checkpoint = None
-        async with asyncio.TaskGroup() as group:
-            of_sum = group.create_task(self._keep("sum", version, total))
-            elsewhere = group.create_task(self._checks.ask(facts, total))
-            trunk, served, served_digest = after = await self._states.advance(total, facts)
-            self._versions.offer(Version(version, tuple(self._others())), served, served_digest)
-            if version % CHECKPOINT_ROUNDS == 0:
+        steps, check, summed = summing.steps, summing.check, summing.total.result()
+        facts, keep = self._state.round_facts(version, steps), self._replicas.keep_for_good
+        async with asyncio.TaskGroup() as storing:
+            storing.create_task(keep(Blob("sum", str(version), summed.digest), summed.data))
+            made = await self._states.apply(summed, facts, check.own.side.is_doubted)
+            if made is None:
+                return False
+            onwards = tuple(each for each in self._others() if each not in check.asked)
+            self._versions.offer(Version(version, onwards), made.served, made.digests.served)
+            checkpoint = None if version % CHECKPOINT_ROUNDS else made.digests.state
+            if checkpoint:
                 # A write that is overdue goes on while the next round changes the state.
-                checkpoint = await self._keep("state", version, await self._states.set_aside(trunk))
-            own = RoundDigests(served_digest, checkpoint) if checkpoint else None
-            own = own or await self._states.digests_of(after)
-        if (checked := elsewhere.result()) and checked[1] != own:
-            self._checks.note_difference(checked[0], version)
-            self._states.forget()
-            return None
+                copy = await self._states.set_aside(made.state)
+                storing.create_task(keep(Blob("state", str(version), checkpoint), copy))
+            if not await self._checks.confirm(check, made.digests):
+                return False
         reach("trunk.round-recorded")
-        through = steps[-1].index + 1
         self._proposed = Round(
-            version, through, self._peers.name, of_sum.result(), served_digest, checkpoint
+            version, check.own.end, self._peers.name, summed.digest, made.digests.served, checkpoint
         )
         self._is_computing = False
         self._moved.notify()
         while self._state.version < version:
             await self._reader.propose(self._proposed, reached="trunk.round-proposed")
-        return trunk
-
-    async def _keep(self, kind: Literal["sum", "state"], version: int, data: Buffer) -> bytes:
-        """Stores a blob's replicas, and returns its digest."""
-        blob = Blob(kind, str(version), await digest_by_chunks(data))
-        await self._replicas.keep_for_good(blob, data)
-        return blob.digest
+        return True
 
     def _others(self) -> list[str]:
         return list(filter(self._peers.is_live, self._peers.ring(self._peers.name)[1:]))

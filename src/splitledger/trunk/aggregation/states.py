@@ -1,15 +1,15 @@
 """Makes the trunk's *states*, which hold the optimiser's tensors as well as the weights.
 
 Any state can be made from the last checkpoint before it and the sums of the rounds since. The
-coordinator keeps the *latest*, and applies each new round to it in place. Whoever else wants that
-state is given a copy. If a round fails, is skipped or does not reach the log, the latest state is
-spoilt, and is made again like any other. A small state is not changed in place, as it is worth
-keeping for hospitals that ask for a recent version.
+coordinator and its checkers each keep the *latest*, and apply each new round to it in place. The
+result is *ahead* of the log, and becomes the latest once the log has the same digests. Whoever else
+wants a state is given a copy. If a round fails, is skipped or does not reach the log, the latest
+state is spoilt, and is made again like any other. A small state is not changed in place, as it is
+worth keeping for hospitals that ask for a recent version.
 
-A successor that began from the checkpoint would have up to 15 rounds to compute while every
-hospital waits. So the server that is next in line is a *standby*: it applies the rounds as they
-come, and has a latest state of its own. It does that only when it has fallen far enough behind for
-a failover to be slow, which with a small trunk is never.
+A server that began from the checkpoint would have up to 15 rounds to compute while every hospital
+waits. So a checker that has missed a round *stands by*: it applies the stored sum instead, and so
+does the next in line if it is no checker. With a small trunk that is never worth it.
 """
 
 import asyncio
@@ -28,8 +28,9 @@ from splitledger.protocol.entries import Round
 from splitledger.protocol.messages import RoundDigests
 from splitledger.protocol.models import Buffer, ModelError, NonFiniteError, RoundFacts, TrunkModel
 from splitledger.protocol.ports import Workers
-from splitledger.protocol.rounds import checkpoint_of
+from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, checkpoint_of
 from splitledger.protocol.steps import Blob, digest
+from splitledger.trunk.aggregation.sums import Sum
 from splitledger.trunk.hashing import digest_by_chunks
 from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.replicas.placement import Replicas
@@ -42,6 +43,11 @@ _SMALL_STATES_KEPT, _LARGE_STATES_KEPT = 4, 2  # beside the latest
 T = TypeVar("T")
 Fetch = Callable[[Blob], Awaitable[Buffer]]
 _Advance = Callable[[Buffer, Buffer, RoundFacts], Buffer]
+
+
+def needs_a_standby(weights_bytes: int) -> bool:
+    """Whether it may take long to make such a trunk's latest state from its checkpoint."""
+    return CHECKPOINT_ROUNDS * weights_bytes > STANDBY_BYTES
 
 
 class AwayError(Exception):
@@ -67,11 +73,13 @@ class Advanced(NamedTuple):
     served_digest: bytes
 
 
-class _Checked(NamedTuple):
-    """A round that this server has applied for the coordinator, and that the log may yet take."""
+class Made(NamedTuple):
+    """A round that this server has applied, and that the log may yet take."""
 
     facts: RoundFacts
-    after: Advanced
+    state: Buffer
+    served: Buffer
+    digests: RoundDigests
 
 
 @dataclass
@@ -92,8 +100,9 @@ class States:
         self._older: dict[int, Buffer] = {}  # of a few versions, the last used last
         # Once a round has spoilt a state, no other after the same checkpoint is tried in place.
         self._spoilt_after: int | None = None
-        self._checked_round: _Checked | None = None
-        self._asked_for = 0  # the last round that it was to check
+        self._ahead: Made | None = None
+        self._wanted_for = 0  # the last round that it was to apply
+        self._forgot_at: int | None = None  # the log's version then
         self._catching_up = asyncio.Lock()
         self._computing = asyncio.Lock()  # the budget has room for the owners of one round
 
@@ -106,7 +115,7 @@ class States:
         most = _SMALL_STATES_KEPT if len(state) <= SMALL_BYTES else _LARGE_STATES_KEPT
         self._older = dict([*self._older.items(), (version, state)][-most:])
 
-    def keep_as_latest(self, version: int, state: Buffer) -> None:
+    def _keep_as_latest(self, version: int, state: Buffer) -> None:
         self._latest = {version: state}
         if self._is_small:
             self.remember(version, state)
@@ -133,46 +142,66 @@ class States:
         return await self._insist("a snapshot", lambda: self._model.whole(state))
 
     async def catch_up(self, version: int, fetch: Fetch | None = None) -> None:
-        """Makes this version's state the latest, to which the next round will be applied."""
-        # A standby that has just been elected finishes its round, and does not begin it again.
+        """Makes this version's state the latest, unless this server has gone beyond that."""
+        # A server that has just been elected finishes its round, and does not begin it again.
         async with self._catching_up:
-            await self._latest_at(version, fetch or self._replicas.until_fetched)
+            self.settle()
+            if not self._ahead and max(self._latest, default=0) <= version:
+                await self._latest_at(version, fetch or self._replicas.until_fetched)
 
-    async def check(self, total: Buffer, facts: RoundFacts, fetch: Fetch) -> RoundDigests:
-        """Applies the next round as the coordinator has. It is the latest once the log has it."""
+    async def until_idle(self) -> None:
         async with self._catching_up:
-            if facts.number == self._asked_for:  # so one of the two may have had a wrong state
+            pass
+
+    def keep_up_to(self, version: int) -> None:
+        """This server is to apply that round, and so needs the state before it."""
+        self._wanted_for = max(self._wanted_for, min(version, self._state.version + 1))
+
+    async def apply(
+        self, summed: Sum, facts: RoundFacts, is_doubted: bool, fetch: Fetch | None = None
+    ) -> Made | None:
+        """Applies the log's next round, only once. Returns None if the log has it by now."""
+        async with self._catching_up:
+            self.settle()
+            if self._state.version >= facts.number:
+                return None
+            if is_doubted:
                 self.forget()
-            self._asked_for = facts.number
-            await self._latest_at(facts.number - 1, fetch)
-            after = await self.advance(total, facts, fetch)
-            self._checked_round = _Checked(facts, after._replace(served=b""))
-            return await self.digests_of(after)
+            self.keep_up_to(facts.number)
+            if (made := self._ahead) and (made.facts, made.digests.sum) == (facts, summed.digest):
+                return made
+            self._ahead = made = None
+            await self._latest_at(facts.number - 1, fetch or self._replicas.until_fetched)
+            state, served, of_served = await self.advance(summed.data, facts, fetch)
+            digests = RoundDigests(summed.digest, of_served, await digest_by_chunks(state))
+            self._ahead = made = Made(facts, state, served, digests)
+            return made
 
-    async def digests_of(self, after: Advanced) -> RoundDigests:
-        return RoundDigests(after.served_digest, await digest_by_chunks(after.state))
+    def settle(self) -> None:
+        """Keeps the state that was ahead if the log has taken the same round, or else drops it."""
+        if (made := self._ahead) and made.facts.number <= self._state.version:
+            self._ahead, closed = None, self._log.closed(made.facts.number)
+            logged = closed.facts, closed.round.sum_digest, closed.round.served_digest
+            if logged == (made.facts, made.digests.sum, made.digests.served):
+                self._keep_as_latest(made.facts.number, made.state)
 
     def forget(self) -> None:
         """Every state is then made again from a checkpoint."""
-        self._latest, self._older, self._checked_round = {}, {}, None
-
-    def _settle_the_check(self) -> None:
-        if (checked := self._checked_round) and checked.facts.number <= self._state.version:
-            self._checked_round, closed = None, self._log.closed(checked.facts.number)
-            logged = closed.facts, closed.round.served_digest
-            if logged == (checked.facts, checked.after.served_digest):
-                self.keep_as_latest(checked.facts.number, checked.after.state)
+        self._latest, self._older, self._ahead = {}, {}, None
+        self._forgot_at = self._state.version
 
     async def stand_by(self, is_next: Callable[[], bool], weights_bytes: int) -> NoReturn:
-        """Keeps a latest state whenever this server is next in line to be the coordinator."""
+        """Keeps a latest state for as long as this server checks rounds, or is next in line."""
         state = self._state
         while True:
             version = state.version
-            self._settle_the_check()
-            is_checking = 0 < self._asked_for >= version  # and so keeps up in any case
-            if not (is_next() or is_checking):
-                self._latest = self._latest if state.coordinator == self._name else {}
-            elif not is_checking and self._rounds_behind() * weights_bytes >= STANDBY_BYTES:
+            self.settle()
+            coordinates = state.coordinator == self._name
+            if not (is_next() or (0 < self._wanted_for >= version and not coordinates)):
+                self._latest, self._ahead = (
+                    (self._latest, self._ahead) if coordinates else ({}, None)
+                )
+            elif self._rounds_behind() * weights_bytes >= STANDBY_BYTES:
                 await self._try_to_catch_up(version)
             await self._log.until(lambda: state.version > version, LOOK_S)  # noqa: B023
 
@@ -200,7 +229,7 @@ class States:
     async def advance(
         self, total: Buffer, facts: RoundFacts, fetch: Fetch | None = None
     ) -> Advanced:
-        """Applies a round to the latest state. There is then none until `keep_as_latest`."""
+        """Applies a round to the latest state. There is then none until the result is kept."""
         version, fetch = facts.number - 1, fetch or self._replicas.until_fetched
         if any(each.version == version and not each.trunk_blob for each in self._state.snapshots):
             await self._copy_latest_for(version)
@@ -228,7 +257,6 @@ class States:
                     self.remember(number, copy)
 
     async def _latest_at(self, version: int, fetch: Fetch) -> None:
-        self._settle_the_check()
         start = max(self._latest, default=-1)
         if not max(checkpoint_of(version), self._nearest_at_hand(version)) <= start <= version:
             self._latest = {}
@@ -240,8 +268,9 @@ class States:
             self._note_progress(number, self._checked(number, after))
 
     def _note_progress(self, version: int, state: Buffer) -> None:
-        self.keep_as_latest(version, state)
-        self.caught_up_s = now_s()
+        self._keep_as_latest(version, state)
+        if self._forgot_at != self._state.version:  # or one that is always wrong would stay on
+            self.caught_up_s = now_s()
 
     async def _advance(self, before: Buffer, total: Buffer, facts: RoundFacts) -> Advanced:
         """Leaves `before` as it is. A round cannot be refused, so this insists."""

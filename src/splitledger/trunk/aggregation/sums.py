@@ -1,39 +1,50 @@
 """Adds up a round's gradients on the servers that already hold those gradients.
 
-The shards of a team begin with its summer (`teams.py`). The coordinator asks each summer for the
-subtotal of its steps, and adds the subtotals up. So no gradient moves again once it is durable, and
-the coordinator takes in one blob for each team, however many steps a round has.
+The steps of a team make one *subtotal*. A server that applies the round asks one of its helpers for
+each subtotal (`sides.py`), and adds the subtotals up. So no gradient moves again once it is
+durable, and an applier takes in one blob for each other team, however many steps a round has.
 
 The log says which steps make a subtotal and in what order they are added (`protocol/rounds.py`).
-If one of those servers fails, the coordinator fetches other replicas and comes to the same bits.
+If a helper fails, the applier fetches the gradients and comes to the same bits.
 
-All summers work at once, but the coordinator takes in only a few subtotals at a time. Gradients and
+All helpers work at once, but an applier takes in only a few subtotals at a time. Gradients and
 subtotals lie in three buffers, or in as many as fit `_MEMORY_BYTES`. If faults call for more, those
 are set aside on the disk, so no sum ever waits for another's memory.
 """
 
 import asyncio
 import contextlib
+import logging
+import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from splitledger.buffers import Recycler
-from splitledger.concurrency import Waits, every, race, stop
+from splitledger.concurrency import Waits, every, now_s, race, stop
 from splitledger.config.timing import RETRY_S
 from splitledger.protocol import chunks
-from splitledger.protocol.budget import SMALL_BYTES
 from splitledger.protocol.entries import Saved
-from splitledger.protocol.messages import AddUp, Content, Done
+from splitledger.protocol.messages import AddUp, Content, Done, Side
 from splitledger.protocol.models import Allocate, Buffer, TrunkModel
 from splitledger.protocol.ports import Blobs, Channel, DeclinedError, LinkError, Network, Workers
 from splitledger.protocol.rounds import by_first_of_shard
 from splitledger.trunk import shared_memory
-from splitledger.trunk.aggregation.running import RunningSubtotal
+from splitledger.trunk.aggregation.sides import held_by_each
+from splitledger.trunk.hashing import digest_by_chunks
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas.placement import Replicas, patience_s
 
+log = logging.getLogger(__name__)
+
 _MEMORY_BYTES = 24 << 20  # each batch waits twice for a busy event loop, so small trunks have more
 _FEWEST_BUFFERS, _MOST_BUFFERS = 3, 48
+SHUNNED_S = 600.0  # for which a server that computes wrongly is done without
+
+
+class Sum(NamedTuple):
+    data: Buffer  # in memory that the fork for rounds can read without a copy
+    digest: bytes
 
 
 @dataclass
@@ -46,7 +57,6 @@ class Sums:
     _network: Network
     _workers: Workers
     _waits: Waits
-    _running: RunningSubtotal
     _aside: Allocate | None = None
 
     def __post_init__(self) -> None:
@@ -56,19 +66,14 @@ class Sums:
         self._at_once = buffers // batches - 1  # beside the subtotal that they join
         # Fetching may wait for a server that is away, and must not hold up the answers.
         self._reading, self._fetching = asyncio.Semaphore(batches), asyncio.Semaphore(batches)
+        self._shunned_until_s: dict[str, float] = {}
 
-    async def keep_adding(self) -> None:
-        """Keeps a running subtotal, unless gradients are so small that a batch costs less."""
-        if self._gradient_bytes > SMALL_BYTES:
-            await self._running.run(self._read_if_whole, self._add)
-        await asyncio.Future()
-
-    async def total(self, steps: list[Saved]) -> Buffer:
-        """Returns a round's sum, in memory that the fork for rounds can read without a copy."""
+    async def total(self, steps: list[Saved], side: Side) -> Sum:
+        """Returns a round's sum."""
         total, shares = None, by_first_of_shard(steps)
         turns = [asyncio.Event() for _ in shares[:: self._at_once]]
         coming = [
-            asyncio.create_task(self._subtotal(share, turns[place // self._at_once]))
+            asyncio.create_task(self._subtotal(share, side, turns[place // self._at_once]))
             for place, share in enumerate(shares)
         ]
         try:
@@ -82,7 +87,7 @@ class Sums:
         finally:
             await stop(*coming)
         assert total is not None
-        return total
+        return Sum(total, await digest_by_chunks(total))
 
     async def answer(self, channel: Channel, request: AddUp) -> None:
         async with self._reading:
@@ -92,17 +97,33 @@ class Sums:
         said = Content(chunks.after_first_chunk(len(subtotal)))
         await chunks.send_chunks(channel, said, subtotal)
 
-    async def _subtotal(self, steps: list[Saved], turn: asyncio.Event) -> Buffer:
-        """Returns a subtotal, for which it takes no memory here before its `turn`.
-
-        A slow server is raced, not given up on: fetching its steps is slower.
-        """
-        first, has_failed = steps[0].save.shard[0], asyncio.Event()
-        if first == self._peers.name or not self._peers.is_live(first):
+    async def _subtotal(self, steps: list[Saved], side: Side, turn: asyncio.Event) -> Buffer:
+        """Returns a subtotal, for which it takes no memory here before its `turn`."""
+        held, name, at_s = held_by_each(steps), self._peers.name, now_s()
+        live = filter(self._peers.is_live, side.helpers)
+        trusted = (each for each in live if self._shunned_until_s.get(each, -math.inf) < at_s)
+        helper = max([name, *trusted], key=held.__getitem__)
+        if helper == name:
             await turn.wait()
             return await self._fetch_and_add_up(steps)
+        subtotal = await self._from_helper(steps, helper, turn)
+        return await self._done_again(steps, helper, subtotal) if side.is_doubted else subtotal
 
-        if self._peers.is_slow(first):
+    async def _done_again(self, steps: list[Saved], helper: str, theirs: Buffer) -> Buffer:
+        own = await self._fetch_and_add_up(steps)
+        if await digest_by_chunks(own) != await digest_by_chunks(theirs):
+            log.error(
+                "adds up gradients differently from %s, and does without that server for a while. "
+                "If it says the same of no other, check that server's memory and processor",
+                helper,
+            )
+            self._shunned_until_s[helper] = now_s() + SHUNNED_S
+        return own
+
+    async def _from_helper(self, steps: list[Saved], helper: str, turn: asyncio.Event) -> Buffer:
+        """A slow helper is raced, not given up on: fetching its steps is slower."""
+        has_failed = asyncio.Event()
+        if self._peers.is_slow(helper):
             has_failed.set()
 
         async def fetch_instead() -> Buffer:
@@ -114,13 +135,13 @@ class Sums:
 
         async def ask() -> Buffer:
             with contextlib.suppress(LinkError):
-                async with self._network.dial(first) as channel:
+                async with self._network.dial(helper) as channel:
                     await channel.send(request := AddUp(steps, is_early=not turn.is_set()))
                     if request.is_early:
                         await turn.wait()
                         await channel.send(Done())
                     room = await self._memory.obtain(await chunks.announced_bytes(channel))
-                    with self._replicas.timed(first, len(room)):
+                    with self._replicas.timed(helper, len(room)):
                         return await chunks.receive_chunks(channel, room)
             has_failed.set()
             return await asyncio.Future()  # never: the race is left to `fetch_instead`
@@ -138,23 +159,21 @@ class Sums:
         async def add(total: Buffer | None, some: list[Saved]) -> Buffer:
             gradients = await every(map(gradient_of, some))
             terms = [(saved.weight, each) for saved, each in zip(some, gradients, strict=True)]
-            return await self._add(total, terms)
+            return await self._workers.run(self._model.add, total, terms, self._memory.allocate)
 
-        is_own = steps[0].save.shard[:1] == (self._peers.name,)
-        total, added = await self._running.take(steps) if is_own else (None, 0)
-        for start in range(added, len(steps), at_once):
+        total = None
+        for start in range(0, len(steps), at_once):
             total = await add(total, steps[start : start + at_once])
         assert total is not None
         return total
 
-    async def _add(self, total: Buffer | None, terms: list[tuple[float, Buffer]]) -> Buffer:
-        return await self._workers.run(self._model.add, total, terms, self._memory.allocate)
-
-    async def _read_if_whole(self, saved: Saved) -> Buffer | None:
-        return await self._blobs.read(saved.blob, self._memory.allocate)
-
     async def _read(self, saved: Saved) -> Buffer:
-        if gradient := await self._read_if_whole(saved):
+        """A team that is short of members leaves a helper some gradients to fetch."""
+        if self._peers.name in (shard := saved.save.shard):
+            gradient = await self._blobs.read(saved.blob, self._memory.allocate)
+        else:
+            gradient = await self._replicas.fetch(saved.blob, shard[::-1], self._memory)
+        if gradient:
             return gradient
         raise DeclinedError("not-found")
 

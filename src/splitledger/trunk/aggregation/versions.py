@@ -1,9 +1,9 @@
 """The versions of the trunk: the newest, which steps are run on, and any older one on demand.
 
-The coordinator computes each version, and its weights spread from there down a tree while the
-ledger is still taking the round. A server that they miss fetches them, or else computes them
-(`states.py`). In any case they are served only once they match the digest in the log, so all
-servers serve the same bits.
+The coordinator and its checkers compute each version. To all other servers its weights spread down
+a tree, while the ledger is still taking the round. A server that they miss fetches them, or else
+computes them (`states.py`). In any case they are served only once they match the digest in the
+log, so all servers serve the same bits.
 
 An old version may take many rounds to make, so hospitals take turns at that. A pass is
 given its own copy only once it has been granted memory, which counts that copy. If its version
@@ -33,6 +33,7 @@ from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas.placement import Replicas, holder_of, patience_s
 
 FAN_OUT = 4
+_LARGE_FAN_OUT = 2  # as such a version takes its time in bytes, and not in hops
 SCORERS_KEPT = 8
 LATELY_KEPT = 5  # versions before the newest. A step has seldom read an older one when it is saved.
 _OFFERS_KEPT = 2
@@ -104,6 +105,13 @@ class Versions:
         self._pass_on(said, weights)
         self._hold(said.version, _Offer(weights, of_weights))
 
+    def send(self, version: int, server: str) -> None:
+        """Sends a version to a checker that has failed to make it, unless a later one is due."""
+        held = self._offers.get(version) or (self.newest.version == version and self.newest)
+        if held:
+            self._to_spread.setdefault(server, (Version(version), held.weights))
+            self._offered.notify()
+
     async def _receive(self, channel: Channel) -> Buffer:
         """Receives a version. A large one goes straight to the memory that passes will read."""
         allocate = shared_memory.allocate if self.weights_bytes > SMALL_BYTES else aligned_buffer
@@ -123,8 +131,9 @@ class Versions:
 
     def _pass_on(self, said: Version, weights: Buffer) -> None:
         onwards = self._peers.best_first(said.onwards)
-        for place, child in enumerate(onwards[:FAN_OUT]):
-            below = tuple(onwards[FAN_OUT + place :: FAN_OUT])
+        fan_out = FAN_OUT if self.weights_bytes <= SMALL_BYTES else _LARGE_FAN_OUT
+        for place, child in enumerate(onwards[:fan_out]):
+            below = tuple(onwards[fan_out + place :: fan_out])
             self._to_spread[child] = Version(said.version, below), weights
         self._offered.notify()
 

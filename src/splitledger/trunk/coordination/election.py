@@ -1,6 +1,6 @@
 """Elects a coordinator. A server proposes `Elect`, and the first proposal in the log wins.
 
-Servers that are no longer led stand one after another, in the order of the ring. Each first asks
+Servers that are no longer led stand one after another (`Peers.successors`). Each first asks
 the others whether they have lost the coordinator too, as in Raft's pre-vote. So one that is itself
 cut off unseats nobody.
 
@@ -84,11 +84,7 @@ class Election:
         return may_stand and not self._candidates_ahead()
 
     def _candidates_ahead(self) -> int:
-        peers, coordinator = self._peers, self._state.coordinator
-        candidates = peers.best_first(
-            name for name in peers.ring(coordinator) if name != coordinator
-        )
-        return candidates.index(peers.name)
+        return self._peers.successors(self._state.coordinator).index(self._peers.name)
 
     def _others(self) -> list[str]:
         return self._peers.ring(self._peers.name)[1:]

@@ -137,6 +137,15 @@ class Peers:
 
         return sorted(dict.fromkeys(servers), key=rank)
 
+    def successors(self, coordinator: str) -> list[str]:
+        """The other servers, in the order in which they would take over.
+
+        Those of other zones come first, as they check its rounds and so have the latest state.
+        """
+        others = self.best_first(each for each in self.ring(coordinator) if each != coordinator)
+        spread = self.machines.spread([coordinator, *others])
+        return self.best_first(each for each in spread if each != coordinator)
+
     @property
     def lack_room(self) -> bool:
         """Too few of the live servers have room for more steps: see `reserve.py`."""

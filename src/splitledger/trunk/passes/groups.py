@@ -34,7 +34,6 @@ from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.passes.proposals import Proposals
 from splitledger.trunk.passes.watch import Watch
 from splitledger.trunk.replicas.placement import Replicas
-from splitledger.trunk.replicas.teams import ROUNDS_A_TURN
 
 # A group grows for as long as its sum would take at this rate, which a plain disk can sustain.
 GROWING_BYTES_S = 64 << 20
@@ -54,7 +53,6 @@ class Member:
     halfway_s: float  # through its lease
     blob: Blob  # as which its gradient is stored if it goes alone
     serial: bytes  # of its hospital's certificate
-    version: int = 0  # of the trunk, as it read it
     gradient: Buffer = b""  # while it waits
     save: Save | None = None  # from its vote on, but for the shard
     voted_s: float = math.inf
@@ -172,11 +170,10 @@ class Groups:
 
     async def _store(self, blob: Blob, data: Buffer, members: list[Member]) -> tuple[str, ...]:
         serials = tuple(dict.fromkeys(member.serial for member in members))
-        turn = members[0].version // ROUNDS_A_TURN
         # A server that is cut off would otherwise offer a replica to every other in turn.
         async with self._watch.declining("not-ready", lambda: not self._is_in_touch()):
             await self._log.until(lambda: not self.are_rounds_behind)
-            return await self._replicas.keep_gradient(blob, data, serials, turn)
+            return await self._replicas.keep_gradient(blob, data, serials)
 
     def _copy(self, gradient: Buffer) -> Buffer:
         room = self._memory.allocate(len(gradient))

@@ -35,7 +35,7 @@ class Saving:
     ) -> Kept:
         lease, blob = Lease(step, granted.expires_s), self.named(step, gradients)
         halfway_s = (granted.claim.granted_s + granted.expires_s) / 2
-        member = Member(lease, halfway_s, blob, granted.channel.peer_serial, served.version)
+        member = Member(lease, halfway_s, blob, granted.channel.peer_serial)
         await self._groups.keep(member, gradients.of_trunk)
         return Kept(served.version, served.steps, norm, member)
 

@@ -27,7 +27,7 @@ from splitledger.protocol.steps import Blob
 from splitledger.trunk.hashing import digest_by_chunks
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas.teams import REPLICAS as REPLICAS
-from splitledger.trunk.replicas.teams import summer_of, team_of
+from splitledger.trunk.replicas.teams import team_of
 
 FEWEST_REPLICAS = 2
 _SLOW_BYTES = 8 << 20  # a server that cannot move and store this much in `SLOW_S` is slow
@@ -62,18 +62,17 @@ class Replicas:
         return self._peers.transfers.timed(server, patience_s(size_bytes) / SLOW_S)
 
     async def keep_gradient(
-        self, blob: Blob, data: Buffer, serials: tuple[bytes, ...] = (), turn: int = 0
+        self, blob: Blob, data: Buffer, serials: tuple[bytes, ...] = ()
     ) -> tuple[str, ...]:
-        """Returns its shard: as a rule this server's team, beginning with the summer of `turn`."""
+        """Returns its shard: as a rule this server's team."""
         peers, machines = self._peers, self._peers.machines
         if self._team[0] != (known := (peers.ready, peers.coordinator, machines.zones)):
             self._team = known, team_of(peers.name, peers.ready, peers.coordinator, machines)
         team, keepers = self._team[1], peers.keepers(peers.name)
-        summer = summer_of(team, peers.coordinator, turn)
         others = [server for server in keepers if server not in team]
         start = self._gradients_kept % max(1, len(others))
         self._gradients_kept += 1
-        ring = sorted((each for each in keepers if each in team), key=lambda each: each != summer)
+        ring = [each for each in team if each in keepers]  # the same for all its members
         ring += others[start:] + others[:start]
         return await self._keep(blob, data, ring, serials=serials, is_awaited=True)
 
@@ -189,9 +188,7 @@ class Replicas:
     async def _receive(self, channel: Channel, request: Store) -> None:
         size_bytes = channel.unread_bytes + request.more_bytes
         fill = functools.partial(chunks.receive_chunk, channel)
-        await self._blobs.receive(
-            request.blob, size_bytes, fill, channel.peer, request.is_read_soon
-        )
+        await self._blobs.receive(request.blob, size_bytes, fill, channel.peer)
 
     async def _keep(
         self,
@@ -224,8 +221,7 @@ class Replicas:
                     server = self._next_to_try(ring if is_needed else [], tried, expected, overdue)
                 if server:
                     tried.append(server)
-                    is_summer = blob.kind == "gradient" and server == ring[0]
-                    request = Store(blob, serials, more_bytes, is_summer)
+                    request = Store(blob, serials, more_bytes)
                     writes[asyncio.create_task(self._store_on(server, request, data))] = server
                     continue
                 is_safe = machines.are_enough(holders, FEWEST_REPLICAS, ring)
@@ -300,9 +296,7 @@ class Replicas:
 
     async def _store_on(self, server: str, request: Store, data: Buffer) -> bool:
         if server == self._peers.name:
-            return await self._store_here(
-                lambda: self._blobs.write(request.blob, data, request.is_read_soon)
-            )
+            return await self._store_here(lambda: self._blobs.write(request.blob, data))
         try:
             with self.timed(server, len(data)):
                 async with self._network.dial(server) as channel:

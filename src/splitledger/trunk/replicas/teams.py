@@ -1,11 +1,11 @@
-"""Chooses the servers that keep a server's gradients, and the one that adds them up.
+"""Chooses the servers that keep a server's gradients.
 
 The ready servers form *teams* of three, in three zones if they can. A team keeps all the gradients
 of its members. So every server writes as much as any other, and any member can add up the team's
-steps without fetching one (`sums.py`). The members take turns at being that *summer*.
+steps without fetching one (`aggregation/sums.py`).
 
 A team that is short of members gives its further copies to all the other servers in turn. The
-coordinator is the last to join a team and never sums for one, as it has the rounds to compute.
+coordinator is the last to join a team, as it has the most to send.
 
 Servers need not agree on the teams, because each `Save` names the servers that have its gradient.
 """
@@ -13,7 +13,6 @@ Servers need not agree on the teams, because each `Save` names the servers that 
 from splitledger.protocol.machines import Machines
 
 REPLICAS = 3
-ROUNDS_A_TURN = 16  # a team has two subtotals in the few rounds in which its summer changes
 
 
 def team_of(server: str, ready: list[str], coordinator: str, machines: Machines) -> list[str]:
@@ -26,8 +25,3 @@ def team_of(server: str, ready: list[str], coordinator: str, machines: Machines)
             return team
         left = [each for each in left if each not in team]
     return [server]
-
-
-def summer_of(team: list[str], coordinator: str, turn: int) -> str:
-    able = [each for each in reversed(team) if each != coordinator] or team
-    return able[turn % len(able)]
