@@ -286,6 +286,7 @@ class TrunkServer(Keeper):
             _has_long_passes=self._job.has_long_passes,
             _busy_share=self._ports.busy_share,
             _in_flight_of=self._in_flight_of,
+            _predecessor=self._peers.coordinator,
             _growing_s=self._groups.growing_s * (usual_members(self._job, weights_bytes) > 1),
         )
         await race(

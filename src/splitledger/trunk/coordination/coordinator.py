@@ -49,10 +49,11 @@ class Coordinator:
     _busy_share: Callable[[], float] = lambda: 0.0  # as in `ServerPorts`
     _in_flight_of: Callable[[str], int] = lambda hospital: 1
     _growing_s: float = 0.0  # as in `Planner`
+    _predecessor: str = ""  # in this role
 
     def __post_init__(self) -> None:
         self._state = state = self._archive.state
-        self._election = state.elections
+        self._election, self._elected_s = state.elections, now_s()
         self._judge = Judge(self._name, self._stragglers)
         self._planner = Planner(
             self._plan, self._has_long_passes, self._in_flight_of, self._growing_s
@@ -207,6 +208,9 @@ class Coordinator:
 
     def _make_a_plan(self) -> None:
         quick = [name for name in self._able() if name not in self._stragglers.causes]
+        # The last coordinator may have been replaced for being slow, which takes a while to show.
+        if self._predecessor != self._name and now_s() < self._elected_s + SUSPECT_S / 2:
+            quick = [name for name in quick if name != self._predecessor] or quick
         thin = [name for name, cause in self._stragglers.only_named.items() if cause == "edge"]
         self._plan = self._planner.make(self._state, quick, thin, now_s())
 

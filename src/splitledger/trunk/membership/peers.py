@@ -19,7 +19,7 @@ import math
 from collections.abc import Collection, Iterable, Mapping
 
 from splitledger.concurrency import now_s
-from splitledger.config.timing import ABSENT_S, SUSPECT_S, timing
+from splitledger.config.timing import ABSENT_S, HEARTBEAT_S, SUSPECT_S, timing
 from splitledger.config.zones import NO_ZONES, Zones, latest
 from splitledger.monitoring.delays import Transfers
 from splitledger.protocol.machines import FEWEST_ZONES, Machines
@@ -187,12 +187,13 @@ class Peers:
         return self._missed_since_s.get(server, math.inf) if is_fresh else math.inf
 
     def unable(self) -> list[str]:
-        """Returns the stragglers, and the servers that must be out of touch by now.
+        """Returns the stragglers, and the servers that two heartbeats in a row have missed.
 
-        Their keepalives may still reach a hospital, which would then wait for them.
+        Their keepalives may still reach a hospital, which would then wait for them. One on a thin
+        link is heard again now and then, so it may never be missed for longer.
         """
         slow = list(filter(self._roster.counts, self.stragglers.causes))
-        since_s, missed = now_s() - timing().failover_s, sorted(self._missed_since_s)
+        since_s, missed = now_s() - HEARTBEAT_S, sorted(self._missed_since_s)
         return slow + [
             s for s in missed if self.missed_since_s(s) < since_s and self._roster.counts(s)
         ]
