@@ -22,6 +22,7 @@ from splitledger.errors import FatalError
 
 CONTESTANTS = {
     table.OURS: product.run,
+    "thin": product.run_thin,
     "bare": reference.run_bare,
     "unsplit": reference.run_unsplit,
     "torch-rpc": partial(reference.run_peer, "torch_rpc"),

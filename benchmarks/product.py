@@ -10,11 +10,14 @@ import time
 import tomllib
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from benchmarks.heat import BUILD, ROOT, Heat, Result
 from splitledger.errors import FatalError
 
 VERSIONS = ROOT / "benchmarks/versions.toml"
 STEP_BYTES = 16 << 20
+THIN_KIB = 32
 _REPORTED = (
     "refused_steps",
     "step_latency_s",
@@ -34,13 +37,22 @@ def run(heat: Heat, words: list[str]) -> Result:
     heat.finish(heat.start(*command, "verify", root))
     report = json.loads(heat.folder.report.read_text())
     moved_bytes = {report["activation_bytes"], report["gradient_bytes"]}
-    if moved_bytes != {heat.job.total_steps * STEP_BYTES}:
+    if kib := heat.job.network.cut_kib:
+        if max(moved_bytes) > sum(heat.job.studies) * kib << 10:
+            raise FatalError(f"{heat.folder.report}: a study moved more than {kib} KiB.")
+    elif moved_bytes != {heat.job.total_steps * STEP_BYTES}:
         raise FatalError(f"{heat.folder.report}: a step did not move 16 MiB each way.")
     if heat.replay:
         began_s = time.monotonic()
         heat.finish(heat.start(*command, "replay", root))
         result["replay_steps_per_s"] = heat.job.total_steps / (time.monotonic() - began_s)
     return result | {"whole_steps_per_s": report["steps_per_s"]} | {k: report[k] for k in _REPORTED}
+
+
+def run_thin(heat: Heat, words: list[str]) -> Result:
+    """The thin epoch, which is the same job with a narrow cut."""
+    heat.write_job(replace(heat.job, network=replace(heat.job.network, cut_kib=THIN_KIB)))
+    return run(heat, words)
 
 
 def source_of(version: str) -> Path:

@@ -14,7 +14,7 @@ import itertools
 import json
 import multiprocessing
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -33,6 +33,7 @@ from splitledger.config.network import NetworkChoice
 from splitledger.config.training import Optimiser, Training
 from splitledger.learning import offsets
 from splitledger.learning.studies import Batch, Studies
+from splitledger.protocol.accounts import MEASURED_BATCHES
 
 SIDE, HELD_OUT = 32, 1024
 TOGETHER, FIRST, LAST = (0, 0, 0), (1, 0, 1), (0, 1, 0)  # each site's turn. Site 1 differs.
@@ -198,7 +199,22 @@ def figures(name: str, seed: int, asked: argparse.Namespace) -> Figures:
         offsets.STANDARD_ERRORS = errors
         found[f"with {errors:g}"] = scored(last)
     offsets.STANDARD_ERRORS = usual
+    for count in asked.batches:
+        found[f"measured on {count}"] = [*on_fewer(run, count, MEASURED_BATCHES)]
+        found[f"also fitted on {count}"] = [*on_fewer(run, count, count)]
     return found
+
+
+def on_fewer(run: Simulation, measured: int, fitted: int) -> Iterator[tuple[float, float]]:
+    """Scores each site with statistics and a settlement from so many of its last batches."""
+    for site in run.sites.values():
+        own, trunk = (site.model, site.state), (run.trunk, run.served)
+        last = site.model.last_batches()
+        statistics = models.statistics_of(*own, last[-measured:], *trunk)
+        settlement = models.settlement_of(*own, last[-fitted:], *trunk, statistics)
+        settled = site.model.settled(site.state, settlement)
+        scores = models.evaluate(site.model, settled, *trunk, statistics)
+        yield scores.loss, scores.mean or 0.0
 
 
 def row_of(name: str, runs: list[Figures]) -> dict[str, Any]:
@@ -232,6 +248,7 @@ def main() -> None:
         default=[],
         help="others to try. With 0 nothing is put down to chance, and with 1000 everything is",
     )
+    parser.add_argument("--batches", type=int, nargs="*", default=[], help="fewer to try")
     asked = parser.parse_args()
     with multiprocessing.get_context("fork").Pool(len(os.sched_getaffinity(0))) as pool:
         work = functools.partial(figures, asked=asked)

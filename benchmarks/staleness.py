@@ -90,12 +90,18 @@ class Simulation:
         self.round_ends: float | None = None
 
     def run(self) -> dict[str, Any]:
+        self.train()
+        return self.scores()
+
+    def train(self) -> None:
         while self.steps_served < self.total_steps:
             self._save_what_is_due()
             self._turn_rounds()
             if len(self.staleness) - self.steps_served <= self.bound:
                 self._start()
             self.tick += 1
+
+    def scores(self) -> dict[str, Any]:
         scored = self.threads.map(
             lambda site: evaluate(site.model, site.state, self.trunk, self.served),
             self.sites.values(),

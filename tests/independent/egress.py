@@ -49,7 +49,7 @@ def _ends(record: bytes) -> dict[Departure, list[int]]:
     ends, size = defaultdict(list), 0
     for line in record.splitlines(keepends=True):
         size += len(line)
-        _, peer, kind, step, length, content, _ = line.decode().split()
+        _, peer, kind, step, length, content, *_ = line.decode().split()
         ends[Departure(peer, kind, int(length), content, step)].append(size)
     return ends
 

@@ -1,5 +1,7 @@
 """Weighs the places at which a job's model could be cut, before any run."""
 
+import math
+
 from msgspec.structs import replace
 
 from splitledger.audit.leakage.scans import Recovery, attack_scans
@@ -12,16 +14,24 @@ from splitledger.learning.network.candidates import Candidates, candidates
 from splitledger.learning.network.definition import Setting
 
 
-def candidates_of(job: Job, depth: int | None) -> Candidates:
+def candidates_of(job: Job, depth: int | None, may_be_cut: bool = False) -> Candidates | None:
+    """Returns None for a network of three parts, if it `may_be_cut` already."""
     setting = Setting(len(findings_of(job, job.hospitals[0])), (job.seed,))
     network = as_defined(job.network, setting)
     if network.model is None:
-        problem = "it returns a bottom, a trunk and a head, so it is already cut."
-        raise fault(job.network, f"{problem} To choose cuts, return `SplitNetwork(model=...)`.")
+        if may_be_cut:
+            return None
+        raise fault(
+            job.network,
+            "it returns a bottom, a trunk and a head, so it is already cut. To choose cuts, return "
+            "`SplitNetwork(model=...)`. To weigh the formats of this cut, add `--link-mbit-s`.",
+        )
+    shape = tuple(network.input_shape)
+    outputs = math.prod(network.task.logit_shape(setting.findings, shape))
     with blamed(
         job.network, "the model cannot take `input_shape`", "Change `input_shape` or the model."
     ):
-        return candidates(job, network.model, tuple(network.input_shape), depth)
+        return candidates(job, network.model, shape, outputs, depth)
 
 
 def to_attack(found: Candidates, asked: list[str]) -> list[tuple[str, str]]:

@@ -17,6 +17,7 @@ from splitledger.config.node import NodeConfig, load_node, role_of
 from splitledger.errors import BadInputError
 from splitledger.hospital.egress import Line, TornError, is_begun, read_record
 from splitledger.hospital.gate import runs_with_traces
+from splitledger.hospital.traffic import Parts
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import Saved
 from splitledger.protocol.ports import PART, DamagedError, HistoryLine
@@ -44,20 +45,19 @@ class Summary:
     seal: str = ""  # the last of each of its records, and then those of each later job
     by_type: dict[str, Total] = field(default_factory=lambda: collections.defaultdict(Total))
     by_peer: dict[str, Total] = field(default_factory=lambda: collections.defaultdict(Total))
+    by_purpose: dict[str, Total] = field(default_factory=lambda: collections.defaultdict(Total))
 
     def __post_init__(self) -> None:
-        self.parts: dict[tuple[str, str], int] = {}  # the last one's bytes, by peer and step
+        self.parts = Parts()
 
     def add_up(self, line: Line) -> None:
         """The parts of activations count as one message, with the size in the last of them."""
         peer, kind, step, size_bytes, _ = line.departure
-        is_of_activations = kind in (PART, _ACTIVATIONS)
-        before = self.parts.pop((peer, step), 0) if is_of_activations else 0
+        before = self.parts.counted_before(peer, kind, step, size_bytes)
         if before and size_bytes <= before:
             self.problems.append(f"the activations of step {step} are no larger than their part")
-        if kind == PART:
-            self.parts[peer, step] = size_bytes
-        for total in self.by_type[_ACTIVATIONS if is_of_activations else kind], self.by_peer[peer]:
+        of_its_type = self.by_type[_ACTIVATIONS if kind == PART else kind]
+        for total in of_its_type, self.by_peer[peer], self.by_purpose[line.purpose]:
             total.messages += not before
             total.size_bytes += size_bytes - before
 
@@ -144,7 +144,7 @@ def _sum_up(summary: Summary, node: NodeConfig, log: Log | None, seal: str) -> s
     last_seals = []
     for path, unfound in itertools.zip_longest(paths, sought):
         last_seals.append("")
-        summary.parts.clear()  # as each job numbers its steps anew
+        summary.parts = Parts()  # as each job numbers its steps anew
         for line in _lines_of(path, secret, summary):
             summary.add_up(line)
             last_seals[-1] = line.end.seal.decode()

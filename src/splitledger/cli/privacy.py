@@ -1,11 +1,13 @@
 """The commands that check the boundary: what has left a hospital, and what that gives away."""
 
 import json
+import math
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 import typer
+from msgspec.structs import replace
 
 from splitledger.cli.arguments import AsJson, JobFile, prints_aside
 from splitledger.cli.checks import checking, conclude
@@ -103,29 +105,48 @@ def cuts(
     steps: Annotated[
         int, typer.Option(min=1, help="How many steps to train before an attack.")
     ] = 32,
+    link_mbit_s: Annotated[
+        float | None,
+        typer.Option(help="Give the job's bytes and time on such a link, and suggest a setting."),
+    ] = None,
 ) -> None:
     """List the layers after which a model can be cut, with each cut's traffic, work and leakage."""
+    if link_mbit_s is not None and not 0.001 <= link_mbit_s < math.inf:
+        raise BadInputError(
+            f"`--link-mbit-s` cannot be {link_mbit_s:g}. Give a hospital's speed, such as 100."
+        )
     numerics.pin()
     from rich.console import Console
 
     from splitledger.audit import cuts as weighing
-    from splitledger.console.terminal.cuts import describe, show
+    from splitledger.console.terminal.cuts import describe, describe_link, show, show_link
     from splitledger.learning.network.approval import load_approved_job
+    from splitledger.operations.thin_links import costs_of, on_a_link
 
     job, attacks = load_approved_job(job_file), {}
+    given, described = job.network.cut_after, {}
     with prints_aside(), Console(stderr=True).status("tracing the model") as status:
-        found = weighing.candidates_of(job, depth)
-        for pair in weighing.to_attack(found, attack or []):
-            status.update(f"attacking the scans after {pair[0]}")
-            attacks[pair[0]] = weighing.attack(job, pair, steps)
+        if found := weighing.candidates_of(job, depth, bool(link_mbit_s and not attack)):
+            for pair in weighing.to_attack(found, attack or []):
+                status.update(f"attacking the scans after {pair[0]}")
+                attacks[pair[0]] = weighing.attack(job, pair, steps)
+            job = replace(job, network=replace(job.network, cut_after=found.chosen))
+            costs = costs_of(job, found, link_mbit_s) if link_mbit_s else {}
+            described = describe(found, attacks, costs)
+        if link_mbit_s:
+            described["link"] = describe_link(on_a_link(job, link_mbit_s))
     if as_json:
-        print(json.dumps(describe(found, attacks)))
+        print(json.dumps(described))
         return
-    if (given := job.network.cut_after) and given != found.chosen:
+    if found and given and given != found.chosen:
         print(
             f"The job's cut_after = {json.dumps(given)} cannot be used. These cuts are possible.\n"
         )
-    show(describe(found, attacks))
+    if found:
+        show(described, job.network.cut_kib)
+    if link_mbit_s:
+        print(end="\n" if found else "")
+        show_link(described["link"])
 
 
 @app.command(rich_help_panel=_PANEL)

@@ -3,10 +3,11 @@
     time            peer     type         step            bytes     digest  seal
     1799000000.123  trunk-3  Activations  hospital-0/1/7  16777216  9f2c…   51d0…
 
-Size and digest are the payload's, or the message's own if it has none. A *seal* is a digest of the
-line and the seal before it, keyed by the hospital's secret, so no line can be changed, added or
-taken out unseen. Against cutting off the end, a second file holds the *anchor*: the length and the
-last seal of what is known to be on the disk.
+Size and digest are the payload's, or the message's own if it has none. A payload that belongs to no
+step may have its purpose after the digest: see `traffic.py`. A *seal* is a digest of the line and
+the seal before it, keyed by the hospital's secret, so no line can be changed, added or taken out
+unseen. Against cutting off the end, a second file holds the *anchor*: the length and the last seal
+of what is known to be on the disk.
 
 Every line is synced before its message leaves, and lines that wait together share one sync. While
 the disk takes no line, nothing leaves. Only a thread waits for the disk, so keepalives go on.
@@ -26,6 +27,7 @@ from typing import NamedTuple
 
 from splitledger.concurrency import Waits
 from splitledger.errors import BadInputError, FatalError
+from splitledger.hospital.traffic import named_purpose, purpose_of
 from splitledger.protocol.ports import DamagedError, Departure
 from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import insist, keep_in_place, make_folder, write_again, write_durably
@@ -55,6 +57,7 @@ class Line(NamedTuple):
     time: float
     departure: Departure
     end: End
+    purpose: str
 
 
 class EgressFile:
@@ -85,7 +88,8 @@ class EgressFile:
         while len(self._unsynced) > _MOST_UNSYNCED_BYTES:
             await self._until_synced()
         peer, kind, step, size_bytes, content = departure
-        text = f"{time.time():.3f} {peer} {kind} {step} {size_bytes} {content.hex()}".encode()
+        words = f"{time.time():.3f} {peer} {kind} {step} {size_bytes} {content.hex()}"
+        text = (f"{words} {named}" if (named := named_purpose(departure)) else words).encode()
         seal = _seal(self._secret, self._end.seal, text)
         line = b"%s %s\n" % (text, seal)
         self._end = End(self._end.size_bytes + len(line), seal)
@@ -251,6 +255,6 @@ def _lines(path: Path, secret: bytes, end: End) -> Iterator[Line]:
             if written != (seal := _seal(secret, end.seal, text)) + b"\n":
                 raise DamagedError(f"{path} has been changed at byte {end.size_bytes:,}")
             end = End(end.size_bytes + len(line), seal)
-            at, peer, kind, step, size_bytes, content = text.decode().split()
+            at, peer, kind, step, size_bytes, content, *named = text.decode().split()
             departure = Departure(peer, kind, step, int(size_bytes), bytes.fromhex(content))
-            yield Line(float(at), departure, end)
+            yield Line(float(at), departure, end, purpose_of(kind, step, *named))

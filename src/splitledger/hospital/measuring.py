@@ -12,6 +12,7 @@ from typing import TypeVar
 
 from splitledger.concurrency import both
 from splitledger.hospital.boundary import Boundary, Parcel, begin_pass
+from splitledger.hospital.traffic import sending_for
 from splitledger.protocol.models import HospitalModel
 from splitledger.protocol.ports import DeclinedError, Workers
 
@@ -38,7 +39,8 @@ class Measurement:
         digests = self._so_far.setdefault(server, [])
         try:
             async with self._measuring:
-                await self._measure_the_rest(server, digests)
+                with sending_for("settling"):
+                    await self._measure_the_rest(server, digests)
             return await use(digests[-1] if digests else None)
         except DeclinedError as declined:
             # The server has restarted, say. Another pass may have begun again already.

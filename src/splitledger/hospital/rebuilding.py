@@ -22,6 +22,7 @@ from splitledger.hospital.home import HomeServer
 from splitledger.hospital.measuring import Measurement
 from splitledger.hospital.settling import Settler
 from splitledger.hospital.state import HospitalState
+from splitledger.hospital.traffic import sending_for
 from splitledger.protocol.entries import Save
 from splitledger.protocol.messages import ActivationGradient, Recompute
 from splitledger.protocol.models import HospitalModel, NonFiniteError
@@ -50,8 +51,10 @@ class Recomputer:
 
     async def saved_step(self, save: Save, state: bytes) -> Recomputed:
         """On the hospital's `state` and the trunk's version that the step read at the time."""
+        batch = save.step.batch
         try:
-            return await self.compute(save.step.batch, state, save.version, "rebuild its weights")
+            with sending_for("rebuilding"):
+                return await self.compute(batch, state, save.version, "rebuild its weights")
         except NonFiniteError:
             return Recomputed()  # it was finite at the time, so this matches no digest
 

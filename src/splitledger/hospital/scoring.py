@@ -29,6 +29,7 @@ from splitledger.hospital.passes import pass_each
 from splitledger.hospital.settling import Settler
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.store import Store
+from splitledger.hospital.traffic import sending_for
 from splitledger.protocol.entries import UNNAMED, NoScore, Score
 from splitledger.protocol.models import HospitalModel, NonFiniteError
 from splitledger.protocol.ports import MetricsLog, Workers
@@ -207,5 +208,6 @@ class Scorer:
         activations = await run(self._model.held_out_activations, model.state, batch)
         parcel = await run(Parcel.of, activations)
         turn = place if final else None
-        features = await self._home.infer(model.version, parcel, model.statistics, turn=turn)
+        with sending_for("scoring"):
+            features = await self._home.infer(model.version, parcel, model.statistics, turn=turn)
         return await run(self._model.held_out_results, model.state, batch, features)

@@ -11,6 +11,7 @@ from splitledger.hospital.boundary import Parcel
 from splitledger.hospital.home import HomeServer
 from splitledger.hospital.measuring import Measurement
 from splitledger.hospital.passes import pass_each
+from splitledger.hospital.traffic import sending_for
 from splitledger.protocol.models import HospitalModel
 from splitledger.protocol.ports import Workers
 
@@ -48,5 +49,6 @@ class Settler:
             parcel, turn = await run(parcel_of, batch), place if is_spread else None
             return await self._home.infer(version, parcel, statistics, "settle its model", turn)
 
-        received = await pass_each(settling.batches, features, self._job, has_the_link)
+        with sending_for("settling"):
+            received = await pass_each(settling.batches, features, self._job, has_the_link)
         return await run(settling.finish, received)

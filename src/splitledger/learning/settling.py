@@ -73,6 +73,31 @@ def _batches_held_whole(network: BuiltNetwork, job: Job) -> int:
     return max(1, _MOST_HELD_BYTES // (4 * job.batch_size * sum(map(math.prod, shapes))))
 
 
+def _takes_offsets(network: BuiltNetwork, job: Job) -> bool:
+    return not _checks_offsets(job) or network.ending.in_scoring.take_offsets
+
+
+def _is_thinned(network: BuiltNetwork, job: Job) -> bool:
+    return _checks_offsets(job) and network.task.label_kind == "mask"
+
+
+def most_batches(network: BuiltNetwork, job: Job, fits_offsets: bool) -> int:
+    """Returns how many of its batches a settlement sends through the trunk, if it has so many."""
+    most = _batches_held_whole(network, job)
+    if not (fits_offsets and _takes_offsets(network, job)):
+        # With one model, one batch shows which outputs have been trained.
+        return most if network.head.momenta else int(network.choice.one_model)
+    if _is_thinned(network, job):
+        studies = min(_WANTED_STUDIES, _MOST_FEATURE_BYTES // network.cut.feature_bytes)
+        return max(most, math.ceil(max(studies, FEWEST_STUDIES) / job.batch_size))
+    return most
+
+
+def statistics_batches(job: Job) -> int:
+    """Returns on how many of the last batches the trunk's statistics are measured."""
+    return MEASURED_BATCHES
+
+
 def logits_of(network: BuiltNetwork, weights: Tensors, features: Tensor, skips: Skips) -> Tensor:
     """Runs the head in `eval` mode, and adds the offsets if the weights are settled."""
     logits = network.ending.in_scoring.as_logits(network.head.infer(weights, features, skips))
@@ -98,21 +123,15 @@ class BatchesForward:
         """Measures the bottom's statistics."""
         self._network, self._bottom, self._job, self._hospital = network, bottom, job, hospital
         self._read, self._key_of, self._metric = read, key_of, Metric(network.task, findings)
-        self._fits_offsets = fits_offsets and (
-            not _checks_offsets(job) or network.ending.in_scoring.take_offsets
-        )
+        self._fits_offsets = fits_offsets and _takes_offsets(network, job)
         self._weights = weights_of(decode(state))
         self._settlement = {OFFSETS: torch.zeros(network.logit_shape[0])}
         self._labels: dict[int, Tensor] = {}
         self._measure(bottom, batches, lambda batch: (self._images(batch), ()))
-        most, self._grid = _batches_held_whole(network, job), tuple[slice, ...]()
-        if self._fits_offsets and _checks_offsets(job) and network.task.label_kind == "mask":
-            studies = min(_WANTED_STUDIES, _MOST_FEATURE_BYTES // network.cut.feature_bytes)
-            most = max(most, math.ceil(max(studies, FEWEST_STUDIES) / job.batch_size))
-            self._grid = _grid(network, min(most, len(batches)) * job.batch_size)
-        self.batches = list(batches[-most:]) if self._fits_offsets or network.head.momenta else []
-        if network.choice.one_model:  # one batch shows which outputs have been trained
-            self.batches = self.batches or list(batches[-1:])
+        most, self._grid = most_batches(network, job, fits_offsets), tuple[slice, ...]()
+        self.batches = list(batches[-most:]) if most else []
+        if self._fits_offsets and _is_thinned(network, job):
+            self._grid = _grid(network, len(self.batches) * job.batch_size)
 
     def activations(self, batch: int) -> memoryview:
         scans, labels = self._read(batch)

@@ -15,12 +15,12 @@ from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
-from splitledger.config.job import Job
+from splitledger.config.job import Job, Pace
 from splitledger.config.numerics import PORTABLE
 from splitledger.learning.network.building import network_of
 from splitledger.learning.owners import owners_for
 from splitledger.learning.trunk import Trunk, sizes_of
-from splitledger.protocol.accounts import MEASURED_BATCHES
+from splitledger.operations.sending import Sending, link_s, study_bytes
 from splitledger.protocol.models import Buffer, RoundFacts, TrunkModel
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
 from splitledger.trunk.aggregation.states import STANDBY_BYTES
@@ -35,6 +35,7 @@ _CROWDING = 1.35  # a long pass is so much slower once all the cores share the c
 _NODE_START_S = 3.0
 _BUILDING_BYTE_S = 35e-9  # for each server and hospital, and for frozen weights too
 _WAITING_S = 5.0  # for the ledger at the start, and for the last snapshot at the end
+_STEP_TRIPS, _PASS_TRIPS = 4, 2  # round trips: to ask, to go forward, to go back and to vote
 _QUICK_S = 2.0  # so short a time may be mostly that of preparing the kernels
 
 T = TypeVar("T")
@@ -58,7 +59,8 @@ def duration(job: Job, cores: int) -> datetime.timedelta:
     spreading_s = weights_bytes * _VERSION_BYTE_S
     arithmetic_s = took.hospital_s + pass_s
     processor_s = job.total_steps * (arithmetic_s + moving_s)
-    processor_s += _batches_forward(job) * (arithmetic_s / 3 + payload_bytes * _PAYLOAD_BYTE_S)
+    forward_s = arithmetic_s / 3 + payload_bytes * _PAYLOAD_BYTE_S
+    processor_s += sum(map(sum, map(Sending(job).forward, job.hospitals))) * forward_s
     has_standby = job.trunk_servers > 1 and weights_bytes * CHECKPOINT_ROUNDS > STANDBY_BYTES
     processor_s += rounds * ((1 + has_standby) * took.round_s + job.trunk_servers * spreading_s)
     step_s = took.hospital_s + pass_s / threads + moving_s
@@ -69,24 +71,26 @@ def duration(job: Job, cores: int) -> datetime.timedelta:
         step_s * max(map(job.steps_of, job.hospitals)) / job.in_flight,
     ]
     for pace in job.pace:
-        if pace.link_mbit_s and not network.cut_format.startswith("sparse"):
-            steps = max(map(job.steps_of, job.targets(pace.target)))
-            limits_s.append(steps * payload_bytes * 8e-6 / pace.link_mbit_s)
+        largest = max(job.targets(pace.target), key=job.steps_of)
+        limits_s.append(_on_a_link_s(job, pace, largest, step_s, forward_s))
     builders = len(job.servers) + len(job.hospitals)
     starting_s = _WAITING_S + _NODE_START_S * max(1, len(job.nodes) / cores)
     starting_s += network.trunk.weights_bytes * _BUILDING_BYTE_S * max(1, builders / cores)
     return datetime.timedelta(seconds=math.ceil(starting_s + max(limits_s)))
 
 
-def _batches_forward(job: Job) -> int:
-    """Counts the batches that only go forward: to score epochs, and to settle snapshots."""
-    snapshots = job.epochs if job.training.keeps_best else 1  # if no hospital is absent
-    measurings = job.epochs if network_of(job).has_own_statistics else 0
-    return sum(
-        job.epochs * math.ceil((job.data.held_out or job.studies_of(name) / 20) / job.batch_size)
-        + (snapshots + measurings) * min(MEASURED_BATCHES, job.batches_of(name))
-        for name in job.hospitals
-    )
+def _on_a_link_s(job: Job, pace: Pace, hospital: str, step_s: float, forward_s: float) -> float:
+    """Steps hide each other's waits as far as `in_flight` allows. A forward pass hides few."""
+    sending, round_trip_s = Sending(job), pace.rtt_ms / 1000
+    sent = sending.by_purpose(hospital, study_bytes(network := network_of(job)))
+    steps, mbit_s = job.steps_of(hospital), pace.link_mbit_s or math.inf
+    upload_s = link_s({"training": sent.pop("training")}, mbit_s) / steps
+    step_s += _STEP_TRIPS * round_trip_s + (1 + network.cut.has_gradient) * upload_s
+    training_s = max((steps - 1) * upload_s + step_s, steps * step_s / job.in_flight)
+    measuring, *others = sending.forward(hospital)
+    forward_s += _PASS_TRIPS * round_trip_s
+    beside_s = max(link_s(sent, mbit_s), sum(others) * forward_s / job.in_flight)
+    return training_s + beside_s + measuring * forward_s  # each of those needs the one before it
 
 
 def _time_arithmetic(job: Job) -> _Arithmetic:

@@ -22,12 +22,14 @@ from splitledger.config.job import USUAL_MEMORY_MIB, Job
 from splitledger.errors import BadInputError
 from splitledger.hospital.starts import FEWEST_KEPT, keeps_starts
 from splitledger.hospital.store import CHECKPOINT_FACTS
+from splitledger.hospital.traffic import in_words
 from splitledger.learning.network.building import network_of
 from splitledger.learning.network.parts import Part
 from splitledger.learning.numerics import slowness_of
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import sizes_of
 from splitledger.operations.duration import duration
+from splitledger.operations.sending import Sending, study_bytes
 from splitledger.protocol.budget import SMALL_BYTES, bytes_for_passes, for_rounds
 from splitledger.protocol.disk_needs import (
     JOURNAL_BYTES,
@@ -195,6 +197,8 @@ def on_one_machine(job: Job, root: Path, cores: int) -> Iterator[str]:
         f"{spelt(max(own_disks))} of disk and {spelt(estimate.hospital_memory_bytes)} of memory. "
         f"{_time_in_words(job, cores)}"
     )
+    hospital, sent = Sending(job).most(study_bytes(network_of(job)))
+    yield f"{hospital} will send the most: about {in_words(sent)}."
     if history := estimate.disk_needs.history_in_words():
         yield history
     if slowness := slowness_of(job.numerics.trunk):

@@ -17,6 +17,7 @@ from splitledger.config.job import Job
 from splitledger.config.node import role_of
 from splitledger.console.report import epochs, scores, settings, timing
 from splitledger.errors import FatalError
+from splitledger.hospital.traffic import SentBytes, in_words
 from splitledger.learning.scores import describe
 from splitledger.protocol.entries import Closed, Refused, Saved
 from splitledger.protocol.ports import HistoryLine
@@ -44,6 +45,9 @@ def write_report(folder: RunFolder) -> Report:
         **epochs.figures(log, notes),
         "label_epsilon": log.job.privacy.label_epsilon,
         **_steps(log),
+        "sent_bytes": {
+            name: SentBytes(folder.egress(name)).by_purpose() for name in log.job.hospitals
+        },
         **_resources(folder, log.job, logbook),
         "retired": [name for name in log.state.retired if name not in drained],
         "drained": drained,
@@ -75,6 +79,9 @@ def summary(report: Report) -> list[str]:
         "The longest gap between saved steps at a healthy hospital was "
         f"{report['longest_healthy_gap_s']:.1f} s.",
     ]
+    if sent := {name: each for name, each in report["sent_bytes"].items() if each}:
+        most = max(sent, key=lambda name: sum(sent[name].values()))
+        lines.append(f"{most} sent the most: {in_words(sent[most])}.")
     lines += describe(report["metric"], report[report["metric"].lower()])
     if report["stopped_early"]:
         lines.append("The run was stopped early.")

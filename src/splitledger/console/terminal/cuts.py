@@ -1,21 +1,27 @@
-"""Shows where a whole model could be cut."""
+"""Shows where a whole model could be cut, and what a job would send over a link."""
 
 import collections
+import datetime
 import json
+import math
 from typing import Any
 
 from rich.console import Console
 from rich.table import Table
 
 from splitledger.audit.leakage.scans import Recovery
+from splitledger.hospital.traffic import in_words, spelt
 from splitledger.learning.network.candidates import Candidate, Candidates
+from splitledger.operations.thin_links import WANTED_EPOCH_S, Cost, OnALink, Option
 
 Attacks = dict[str, dict[str, Recovery]]  # by the layer of the first cut
 
 _WIDEST_COLUMNS = 1000
 
 
-def describe(found: Candidates, attacks: Attacks) -> dict[str, Any]:
+def describe(
+    found: Candidates, attacks: Attacks, costs: dict[tuple[str, str], Cost]
+) -> dict[str, Any]:
     def row(candidate: Candidate, cut: int) -> dict[str, Any]:
         layer = candidate.cut_after[cut]
         if candidate.problem:
@@ -27,7 +33,7 @@ def describe(found: Candidates, attacks: Attacks) -> dict[str, Any]:
             "step_bytes": candidate.step_bytes,
             "hospital_share": candidate.hospital_share,
             "scan_likeness": {name: each.likeness for name, each in attacked.items()},
-        }
+        } | (costs[candidate.cut_after]._asdict() if costs else {})
 
     return {
         "cut_after": found.chosen,
@@ -36,7 +42,52 @@ def describe(found: Candidates, attacks: Attacks) -> dict[str, Any]:
     }
 
 
-def show(described: dict[str, Any]) -> None:
+def describe_link(found: OnALink) -> dict[str, Any]:
+    def row(option: Option) -> dict[str, Any]:
+        return {"keys": option.keys, "study_bytes": option.study_bytes} | option.cost._asdict()
+
+    return {
+        "mbit_s": found.mbit_s,
+        "job": row(found.own),
+        "options": [*map(row, found.options)],
+        "suggested": row(found.suggested),
+        "is_quick": found.is_quick,
+    }
+
+
+def show_link(described: dict[str, Any]) -> None:
+    own, suggested = described["job"], described["suggested"]
+    print(f"In this job, {own['hospital']} sends the most: {in_words(own['sent_bytes'])}.")
+    table = Table("under [network]", box=None)
+    for heading in "KiB per study", "sent in the job", f"at {described['mbit_s']:g} Mbit/s":
+        table.add_column(heading, justify="right")
+    for row in [own] * (own not in described["options"]) + described["options"]:
+        keys = _as_written(row["keys"]) + " (this job)" * (row == own)
+        table.add_row(keys, f"{row['study_bytes'] / 1024:,.1f}", *_cost_cells(row))
+    Console(markup=False, highlight=False, width=_WIDEST_COLUMNS).print(table)
+    print("The times are those of the bytes alone, so computing may make the job longer.")
+    if any("sparse" in str(row["keys"]) for row in described["options"]):
+        print("Sparse sizes are for made-up pictures. Your scans may give more or fewer zeros.")
+    limit = f"an epoch's bytes take at most {WANTED_EPOCH_S // 60} minutes"
+    why = f"It is the mildest setting with which {limit}."
+    if not described["is_quick"]:
+        why = "A smaller size is more likely to cost accuracy, so try it before you rely on it."
+    print(f"Suggested: {_as_written(suggested['keys'])}. {why}")
+
+
+def _as_written(keys: dict[str, str | int]) -> str:
+    written = ", ".join(f"{key} = {json.dumps(value)}" for key, value in keys.items())
+    return written or "neither `cut` nor `cut_kib`"
+
+
+def _cost_cells(row: dict[str, Any]) -> list[str]:
+    if "link_s" not in row:
+        return []
+    time = datetime.timedelta(seconds=math.ceil(row["link_s"]))
+    return [spelt(sum(row["sent_bytes"].values())), str(time)]
+
+
+def show(described: dict[str, Any], cut_kib: int | None) -> None:
     # A name that was folded to fit the screen could not be copied into the job.
     console = Console(markup=False, highlight=False, width=_WIDEST_COLUMNS)
     first, second = described["cut_after"]
@@ -52,8 +103,11 @@ def show(described: dict[str, Any]) -> None:
                 print(f"Cannot cut after {row['layer']}: {row['refused']}.")
         print()
     print("Layers that run more than once are left out, because you cannot cut after them.")
-    print("Each step sends the listed MiB to the trunk, and receives the same amount.")
-    print("With `network.one_model`, it sends any skips too, and receives only the logits.")
+    print("Each step sends up to the listed MiB to the trunk, and receives at most as much.")
+    if cut_kib:
+        print(f"The shapes are those before `cut_kib = {cut_kib}` narrows them.")
+    if "link" in described:
+        print("The job's bytes and time are those of its largest hospital, with every zero sent.")
     print("The hospital's work is its share of the multiplications.")
     if any(row.get("scan_likeness") for row in described["first"]):
         print("Likeness is the correlation of a reconstruction with the true scan, from 0 to 1,")
@@ -72,13 +126,15 @@ def _table(rows: list[dict[str, Any]]) -> Table:
         table.add_column(heading)
     is_attacked = any(row["scan_likeness"] for row in rows)
     likeness = ["likeness, known", "likeness, secret"] if is_attacked else []
-    for heading in ("MiB per step", "hospital's work", *likeness):
+    costs = ["sent in the job", "on the link"] if any("link_s" in row for row in rows) else []
+    for heading in ("MiB per step", *costs, "hospital's work", *likeness):
         table.add_column(heading, justify="right")
     for row in rows:
         table.add_row(
             row["layer"],
             _spelt(row["tensors"]),
             f"{row['step_bytes'] / 2**20:,.2f}",
+            *_cost_cells(row),
             f"{row['hospital_share']:.1%}",
             *(f"{each:.2f}" for each in row["scan_likeness"].values()),
         )

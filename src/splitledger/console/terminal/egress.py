@@ -16,7 +16,8 @@ def describe(hospital: str, summary: Summary) -> Iterator[str]:
     if summary.seal:
         yield f"  last seal {summary.seal}"
     peers = {f"to {peer}": total for peer, total in sorted(summary.by_peer.items())}
-    for what, total in (*sorted(summary.by_type.items()), *peers.items()):
+    purposes = {f"for {each}": total for each, total in sorted(summary.by_purpose.items())}
+    for what, total in (*sorted(summary.by_type.items()), *peers.items(), *purposes.items()):
         yield f"  {what:<16}{total.messages:>11,} messages{total.size_bytes:>19,} bytes"
 
 

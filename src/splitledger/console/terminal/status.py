@@ -11,6 +11,7 @@ from splitledger.cluster.new_nodes import grown
 from splitledger.config.folder import RunFolder
 from splitledger.config.names import as_choices
 from splitledger.console.certificates import certificate_warnings
+from splitledger.hospital.traffic import SentBytes, in_words
 from splitledger.monitoring.escaping import one_line
 from splitledger.process import waiting_for
 from splitledger.protocol.messages import RaftRole, Status
@@ -49,6 +50,9 @@ def describe(
         mean = newest.score_by_hospital.get(name)  # rounded once, which must be enough
         score = "" if mean is None else f", held-out {newest.metric} {mean:g}"
         yield f"{name}: saved {saved:,} of {newest.steps_by_hospital[name]:,} steps{score}{retired}"
+    for name in newest.saved_by_hospital:  # only a hospital's own machine has its record
+        if sent := SentBytes(folder.egress(name)).by_purpose():
+            yield f"{name} has sent {in_words(sent)}"
     if newest.score_by_hospital:
         yield "each score covers only that site's own findings and studies, which may be few"
     if job.training.keeps_best:

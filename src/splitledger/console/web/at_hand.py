@@ -1,4 +1,4 @@
-"""What only the folder of a `run` shows: the hospitals' losses and scores, its speed and size.
+"""What only the folder of a `run` shows: the hospitals' losses, scores and bytes, and its size.
 
 Whoever can read that folder has every hospital's records anyway. On separate machines none of this
 reaches the console, which then has only the scores that hospitals share.
@@ -16,6 +16,7 @@ import msgspec
 from splitledger.config.folder import RunFolder
 from splitledger.console.web.overview import Overview, by_epoch
 from splitledger.hospital.metrics import Note, metrics_path, notes_in
+from splitledger.hospital.traffic import SentBytes
 
 _CURVE_POINTS = 100  # over the steps that the job has planned
 _FEWEST_STEPS_A_POINT = 8  # as one batch's loss is mostly noise
@@ -34,6 +35,7 @@ class AtHand:
         self._losses: dict[int, tuple[int, float, float]] = {}  # count, and sums of step and loss
         self._scores: dict[int, dict[str, float]] = {}  # by epoch
         self._latest: dict[str, float] = {}
+        self._sent: dict[str, SentBytes] = {}
         self._size_bytes, self._measured_at = 0, -math.inf
 
     def add_to(self, overview: Overview) -> None:
@@ -42,6 +44,8 @@ class AtHand:
             for note in self._new_notes(hospital.name):
                 self._note(hospital.name, note)
             hospital.own_score = self._latest.get(hospital.name)
+            sent = SentBytes(self._folder.egress(hospital.name))
+            hospital.sent_bytes = self._sent.setdefault(hospital.name, sent).by_purpose()
         if (
             abs(overview.time - self._measured_at) > _MEASURE_EVERY_S
             or overview.phase == "finished"

@@ -52,6 +52,7 @@ class Hospital(msgspec.Struct):
     next_step: tuple[int, int]  # the incarnation and sequence of its oldest undecided step
     lately: list[Reason | None]  # its last outcomes, with None for a saved step
     own_score: float | None = None  # shared or not, if its records are at hand
+    sent_bytes: dict[str, int] | None = None  # by purpose, likewise
     epoch_steps: int = 1
     steps_per_s: float | None = None  # when it last trained
     left_s: float | None = None  # that its other steps would take

@@ -62,6 +62,9 @@ def _hospitals(overview: Overview, metrics: Metrics) -> None:
         )
         words = "1 if the hospital should be saving steps, and is not"
         metrics.gauge("hospital_not_saving", words, is_failing, hospital=name)
+        for purpose, size in (each.sent_bytes or {}).items():
+            words = "What the hospital has sent, if its egress record is on this machine"
+            metrics.counter("hospital_sent_bytes", words, size, hospital=name, purpose=purpose)
         if each.saved_at is not None:
             words = "When the hospital's last saved step was seen"
             metrics.gauge("hospital_saved_timestamp_seconds", words, each.saved_at, hospital=name)

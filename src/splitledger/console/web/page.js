@@ -161,6 +161,7 @@ function drawFigures() {
 function hospitalTile(hospital) {
   const { name, health, saved, total, saved_at, last_saved, reason, lately, steps_per_s, left_s } = hospital;
   const score = scoreOf(hospital), refusals = lately.filter(Boolean);
+  const sent = Object.entries(hospital.sent_bytes ?? {}).filter(([, bytes]) => bytes);
   const [tone, word] = HEALTH[health];
   let when = saved_at ? `${span(overview.time - saved_at)} ago` : "";
   if (saved_at && overview.time - saved_at < 1) when = "just now";
@@ -173,8 +174,10 @@ function hospitalTile(hospital) {
     health === "refused" ? row(small(reason)) : null,
     health === "struggling" ? row(small(`${refusals.length} of ${lately.length}: ${refusals.at(-1)}`)) : null,
     score === null ? null : row(small(`${overview.metric} ${score.toFixed(3)}`)),
+    sent.length ? row(small(`sent ${size(sent.reduce((sum, [, bytes]) => sum + bytes, 0))}`)) : null,
   ], `tile/${name}`);
-  tile.title = `${name}. Last saved step: ${last_saved ?? "none"}. Refused: ${count(hospital.refused)}.`;
+  tile.title = `${name}. Last saved step: ${last_saved ?? "none"}. Refused: ${count(hospital.refused)}.`
+    + sent.map(([purpose, bytes]) => ` Sent for ${purpose}: ${count(bytes)} bytes.`).join("");
   return tile;
 }
 

@@ -31,7 +31,7 @@ from splitledger.learning.network.cutting import CutError, cut
 from splitledger.learning.network.definition import Setting, SplitNetwork
 from splitledger.learning.network.ending import Ending
 from splitledger.learning.network.joined import layers_of, start_in_training
-from splitledger.learning.network.narrowing import Start, formats_within, start_of
+from splitledger.learning.network.narrowing import Start, Whole, formats_within, start_of, whole_of
 from splitledger.learning.network.one_model import OF_THE_HEAD, as_one_model
 from splitledger.learning.network.own_files import watched
 from splitledger.learning.network.parts import Part, Skips
@@ -96,6 +96,11 @@ def _narrow_start(encoded: bytes, public: Setting) -> Start:
     fix = "Remove `network.cut_kib` to see which part is at fault."
     with blamed(choice, "the bottom and the trunk fail on made-up scans", fix):
         return start_of(choice, functools.partial(_in_three, choice), public)
+
+
+def whole_cut_of(choice: NetworkChoice, setting: Setting) -> Whole:
+    """Returns what would cross without `network.cut_kib`."""
+    return whole_of(choice, _in_three(choice, setting), setting.findings)
 
 
 def _in_three(
@@ -246,12 +251,12 @@ class BuiltNetwork:
         self.label_shape = self.task.label_shape(self.findings, self.input_shape)
         self.activation_shape = tuple(activations.shape[1:])
         self.feature_shape = tuple(features.shape[1:])
-        payload = Payload(self.activation_shape)  # until release 0.4.0, its tensors shared a scale
+        self.payload = Payload(self.activation_shape)  # in release 0.4.0, tensors shared a scale
         if arithmetic > THIRD.arithmetic:
-            payload = payload_from(choice, network.parts["bottom"], self.activation_shape)
-            assert payload.study_shape == self.activation_shape
-        self.cut_format = self._choose_format(payload)
-        self.wire = wire_of(self.cut_format, *payload)
+            self.payload = payload_from(choice, network.parts["bottom"], self.activation_shape)
+            assert self.payload.study_shape == self.activation_shape
+        self.cut_format = self._choose_format()
+        self.wire = wire_of(self.cut_format, *self.payload)
         # A late pass reads its activations again, and PyTorch guards only those with a gradient.
         self.trunk.copies_input |= choice.one_model and not self.wire.copied_bytes
         feature_bytes, has_gradient = 4 * math.prod(self.feature_shape), not choice.one_model
@@ -365,18 +370,21 @@ class BuiltNetwork:
             fix = "Compute the logits without `detach()` or `torch.no_grad()`."
             raise fault(self.choice, f"no gradient reaches any weight. {fix}")
 
-    def _choose_format(self, payload: Payload) -> CutFormat:
+    def why_zeros_matter(self) -> str | None:
+        """Returns what rules the sparse formats out, if anything does."""
+        with blamed(self.choice, "the bottom fails in a step", "Fix its `forward`."):
+            return why_zeros_matter(self.bottom, self.made_up_scans(_TRIAL_STUDIES))
+
+    def _choose_format(self) -> CutFormat:
         """It follows from the code, so all parties choose alike. The fingerprint shows if not."""
         asked = self.choice.cut or ("float32" if self.choice.build == STAND_IN else "sparse")
         if self.choice.cut_kib and not self.choice.cut:
             room = (self.choice.cut_kib << 10) - 4 * math.prod(self.feature_shape)
             formats: list[CutFormat] = [asked, "float32", "bfloat16", "int8"]
-            asked = next(formats_within(room, payload, *formats))
+            asked = next(formats_within(room, self.payload, *formats))
         if not asked.startswith("sparse"):
             return asked
-        with blamed(self.choice, "the bottom fails in a step", "Fix its `forward`."):
-            reason = why_zeros_matter(self.bottom, self.made_up_scans(_TRIAL_STUDIES))
-        if reason and self.choice.cut:
+        if (reason := self.why_zeros_matter()) and self.choice.cut:
             raise BadInputError(
                 f'`network.cut` cannot be "{asked}": the bottom may need the gradient of '
                 f"activations that are zero, because {reason}. End the bottom with a ReLU, or with "

@@ -6,18 +6,20 @@ stays where the job has it. Every candidate is planned as a run would plan it.
 
 import contextlib
 import functools
-import math
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import torch
 from torch import nn
 from torch.nn.attention import SDPBackend, sdpa_kernel
+from torch.nn.modules.batchnorm import _NormBase
 from torch.utils.flop_counter import FlopCounterMode
 
 from splitledger.config.job import Job
 from splitledger.learning.network.cutting import CutError, enclosing, plan, untraceable
+from splitledger.learning.network.narrowing import Whole, bytes_within
+from splitledger.learning.network.projections import Patches, Plan
 from splitledger.learning.network.recording import Recording, UntraceableError, record
-from splitledger.learning.wire import wire_of
 
 _ENOUGH_LAYERS = 12  # unless a depth is given, the list goes deeper until it has so many
 
@@ -26,8 +28,10 @@ class Candidate(NamedTuple):
     cut_after: tuple[str, str]
     problem: str = ""  # why it would be refused, in which case nothing else is known
     tensors: tuple[tuple[tuple[int, ...], ...], ...] = ()  # the shapes at each cut, for one study
-    step_bytes: int = 0  # each way, over both cuts
+    step_bytes: int = 0  # that the hospital sends, with any zeros
     hospital_share: float = 0  # of the multiplications in convolutions and matrix products
+    study_bytes: tuple[int, int] = 0, 0  # of its activations and its features, with any zeros
+    has_statistics: bool = False  # whether each hospital has its own of the trunk's
 
 
 class Candidates(NamedTuple):
@@ -37,9 +41,10 @@ class Candidates(NamedTuple):
 
 
 def candidates(
-    job: Job, model: nn.Module, input_shape: tuple[int, ...], depth: int | None
+    job: Job, model: nn.Module, input_shape: tuple[int, ...], outputs: int, depth: int | None
 ) -> Candidates:
-    given = job.network.cut_after or ()
+    """`outputs` is the number of logits for one study."""
+    choice, given = job.network, job.network.cut_after or ()
     names = [name for name, _ in model.named_modules() if name]
     depths = sorted(name.count(".") + 1 for name in names)
     depth = depth or max(depths[:_ENOUGH_LAYERS], default=1)
@@ -49,19 +54,27 @@ def candidates(
     once = {name: places[0] for name, places in recordings[0].returns.items() if len(places) == 1}
     layers = [*{place: name for name, place in once.items()}.values()]
     layers = [name for name in once if name in layers or name in given]
-    work, scans = _work_until(model, input_shape), job.batch_size * job.network.views
+    work = _work_until(model, input_shape)
 
     @functools.cache
     def tried(first: str, second: str) -> Candidate:
         try:
-            bottom, trunk, _ = (part[True].sent for part in plan(model, recordings, first, second))
+            bottom, trunk, _ = (part[True] for part in plan(model, recordings, first, second))
         except CutError as error:
             return Candidate((first, second), error.problem)
-        assert bottom and trunk
-        wire = wire_of(job.network.cut or "float32", bottom.study_shape)
-        step_bytes = scans * (wire.study_bytes + 4 * math.prod(trunk.study_shape))
+        assert bottom.sent and trunk.sent
+        tensors = bottom.sent.shapes, trunk.sent.shapes
+        whole = Whole(Plan(_as_they_are(tensors[0]), (), _as_they_are(tensors[1])), 0)
+        if choice.one_model:
+            kept = bottom.outputs[len(tensors[0]) :]
+            skips = (tuple(node.meta["shapes"][0][1:]) for node in kept)
+            whole = Whole(Plan(whole.tensors.activations, _as_they_are(skips)), 4 * outputs)
+        if not (sizes := bytes_within(choice, whole)):
+            return Candidate((first, second), f"it cannot be narrowed to {choice.cut_kib} KiB")
         share = 1 - (work[second] - work[first]) / max(1, work[""])
-        return Candidate((first, second), "", (bottom.shapes, trunk.shapes), step_bytes, share)
+        has_statistics = not choice.one_model and _has_statistics(model, trunk.uses)
+        step_bytes = job.batch_size * sum(sizes)
+        return Candidate((first, second), "", tensors, step_bytes, share, sizes, has_statistics)
 
     pairs = [(first, second) for second in layers[::-1] for first in layers[: layers.index(second)]]
     pairs.sort(key=lambda pair: pair != given)
@@ -73,6 +86,19 @@ def candidates(
     start, end = map(layers.index, chosen)
     firsts = [tried(name, chosen[1]) for name in layers[:end]]
     return Candidates(chosen, firsts, [tried(chosen[0], name) for name in layers[start + 1 :]])
+
+
+def _as_they_are(shapes: Iterable[tuple[int, ...]]) -> tuple[Patches, ...]:
+    return tuple(Patches(shape, len(shape) > 2, 1, 1) for shape in shapes)
+
+
+def _has_statistics(model: nn.Module, layers: set[str]) -> bool:
+    used = (layer for name, layer in model.named_modules() if name in layers)
+    return any(
+        isinstance(each, _NormBase) and each.track_running_stats
+        for layer in used
+        for each in layer.modules()
+    )
 
 
 def _recorded(model: nn.Module, input_shape: tuple[int, ...], opened: set[str]) -> list[Recording]:

@@ -44,7 +44,7 @@ class Start(NamedTuple):
     bases: list[Basis]
 
 
-class _Whole(NamedTuple):
+class Whole(NamedTuple):
     """What would cross without the key. Of each tensor, only the shape and the channels count."""
 
     tensors: Plan
@@ -54,10 +54,8 @@ class _Whole(NamedTuple):
 def start_of(choice: NetworkChoice, build: Callable[[Setting], SplitNetwork], of: Setting) -> Start:
     """`build` gives the three wide parts for one view. Refuses a size that is too small."""
     assert choice.cut_kib
-    public, findings = build(of), of.findings
-    outputs = math.prod(public.task.logit_shape(findings, tuple(public.input_shape)))
-    passes = _Passes(public, choice.one_model)
-    whole = passes.whole(outputs, choice.views)
+    passes = _Passes(build(of), choice.one_model)
+    whole = passes.whole(findings := of.findings, choice.views)
     if (plan := _planned(choice, whole, choice.cut_kib)) is None:
         larger = itertools.count(max(choice.cut_kib, whole.output_bytes >> 10))
         least = next(kib for kib in larger if _planned(choice, whole, kib))
@@ -74,11 +72,36 @@ def start_of(choice: NetworkChoice, build: Callable[[Setting], SplitNetwork], of
     return Start(plan, passes.bases(plan, lambda: build(Setting(findings, (*of.key, b"another")))))
 
 
+def whole_of(choice: NetworkChoice, network: SplitNetwork, findings: int) -> Whole:
+    """Takes the three wide parts over."""
+    return _Passes(network, choice.one_model).whole(findings, choice.views)
+
+
+def bytes_within(choice: NetworkChoice, whole: Whole) -> tuple[int, int] | None:
+    """Returns the most bytes of a study's activations and of its features, and fits no basis.
+
+    Returns None if the size cannot be reached.
+    """
+    plan = _planned(choice, whole, choice.cut_kib) if choice.cut_kib else Plan()
+    if plan is None:
+        return None
+    activations, skips, features = (
+        [each.code_shape for each in narrow] or [each.shape for each in wide]
+        for narrow, wide in zip(plan, whole.tensors, strict=True)
+    )
+    feature_bytes = whole.output_bytes + 4 * choice.views * sum(map(math.prod, features))
+    payload, cut = payload_of(choice, activations, skips), choice.cut or "float32"
+    if choice.cut_kib and not choice.cut:
+        room = (choice.cut_kib << 10) - feature_bytes
+        cut = next(formats_within(room, payload, "float32", "bfloat16", "int8"))
+    return wire_of(cut, *payload).study_bytes, feature_bytes
+
+
 def formats_within(size_bytes: int, payload: Payload, *formats: CutFormat) -> Iterator[CutFormat]:
     return (each for each in formats if wire_of(each, *payload).study_bytes <= size_bytes)
 
 
-def _planned(choice: NetworkChoice, whole: _Whole, kib: int) -> Plan | None:
+def _planned(choice: NetworkChoice, whole: Whole, kib: int) -> Plan | None:
     """Returns None if even the shortest codes are too long."""
     activations, skips, features = whole.tensors
     up, room = [*activations, *skips], (kib << 10) - whole.output_bytes
@@ -155,14 +178,15 @@ class _Passes:
 
     def __init__(self, network: SplitNetwork, is_one_model: bool) -> None:
         self._input_shape, self._is_one_model = tuple(network.input_shape), is_one_model
-        self._modules = network.parts
+        self._modules, self._task = network.parts, network.task
         self._head_has_weights = any(True for _ in network.parts["head"].parameters())
         self._bottom = Part("bottom", self._modules["bottom"], _ARITHMETIC, is_one_model)
         self._trunk = Part("trunk", self._modules["trunk"], _ARITHMETIC)
         for part in self._bottom, self._trunk:
             part.takes_channels_last, part.trained = False, []
 
-    def whole(self, outputs: int, views: int) -> _Whole:
+    def whole(self, findings: int, views: int) -> Whole:
+        outputs = math.prod(self._task.logit_shape(findings, self._input_shape))
         activations, skips = self._bottom_gives(0)
         features = self._apart("trunk", self._trunk_pass(0, activations).output)
         output_bytes = 0
@@ -172,7 +196,7 @@ class _Passes:
         ups = self._apart("bottom", activations), skips
         up, up_skips = (tuple(_as_it_is(self._bottom, each) for each in group) for group in ups)
         down = tuple(_as_it_is(self._trunk, each) for each in features)
-        return _Whole(Plan(up, up_skips, down), output_bytes)
+        return Whole(Plan(up, up_skips, down), output_bytes)
 
     def bases(self, plan: Plan, with_another_seed: Callable[[], SplitNetwork]) -> list[Basis]:
         """Only maps are weighed by the trunk's gradients. It gained nothing for tokens."""
