@@ -210,7 +210,8 @@ def on_fewer(run: Simulation, measured: int, fitted: int) -> Iterator[tuple[floa
     for site in run.sites.values():
         own, trunk = (site.model, site.state), (run.trunk, run.served)
         last = site.model.last_batches()
-        statistics = models.statistics_of(*own, last[-measured:], *trunk)
+        site.model.statistics_batches = measured
+        statistics = models.statistics_of(*own, last, *trunk)
         settlement = models.settlement_of(*own, last[-fitted:], *trunk, statistics)
         settled = site.model.settled(site.state, settlement)
         scores = models.evaluate(site.model, settled, *trunk, statistics)

@@ -10,10 +10,12 @@ from msgspec.structs import replace
 from splitledger.concurrency import Waits
 from splitledger.config.job import Job, Pace
 from splitledger.config.network import NetworkChoice
+from splitledger.config.versions import THIRD
 from splitledger.hospital.egress import EgressFile, read_record
 from splitledger.hospital.traffic import SentBytes, sending_for
 from splitledger.learning.network.building import network_of, whole_cut_of
 from splitledger.learning.network.narrowing import bytes_within
+from splitledger.learning.settling import statistics_batches
 from splitledger.operations.duration import duration
 from splitledger.operations.sending import Sending, study_bytes
 from splitledger.operations.thin_links import on_a_link
@@ -109,3 +111,10 @@ def test_cuts_weighs_a_link_for_a_whole_model_and_for_three_parts(tmp_path):
     assert "0:07:5" in said and "Suggested: cut_kib = 32." in said
     said = clusters.splitledger("cuts", main_job, "--link-mbit-s", 0, status=2).stderr
     assert "`--link-mbit-s` cannot be 0" in said
+
+
+@pytest.mark.parametrize(("batch_size", "batches"), [(64, 8), (32, 8), (20, 13), (4, 32)])
+def test_only_a_new_job_measures_its_statistics_on_fewer_batches(batch_size, batches):
+    job = Job(studies=(4096,), batch_size=batch_size)
+    assert statistics_batches(job) == batches
+    assert statistics_batches(replace(job, versions=THIRD)) == 32

@@ -167,14 +167,15 @@ class Retraining:
                 self._compare_statistics(steps)
 
     def _compare_statistics(self, steps: int) -> None:
-        """These and the settlements are of the last 32 batches, or of an epoch if that is less."""
+        """Settlements are of the last 32 batches or an epoch, and these of 8 or of 256 studies."""
         served, saved = self._trunk.served(self._trunk_state), self._reading.saved[:steps]
         for snapshot in (each for each in self._reading.snapshots if each.steps == steps):
             for name in snapshot.parts.keys() - {"trunk"}:
                 model, so_far = self._models[name], b""
                 trained = sorted(step.batch for step in saved if step.hospital == name)
                 last = trained[-min(32, self._job.batches_of(name)) :]
-                for batch in last if model.has_trunk_statistics else ():
+                measured = last[-max(8, -(-256 // self._job.batch_size)) :]
+                for batch in measured if model.has_trunk_statistics else ():
                     activations = model.begin(self.parts[steps][name], batch).activations
                     so_far = self._trunk.measure(served, activations, so_far)
                 computed = digest(so_far) if so_far else "none"

@@ -109,6 +109,7 @@ class HospitalHashes:
     cut = CUT
     held_out_batches = 1
     has_trunk_statistics = False
+    statistics_batches = 32
     settles = True
 
     def __init__(

@@ -115,7 +115,7 @@ def statistics_of(
 ) -> bytes:
     """The trunk's running statistics at this hospital. Empty if the trunk has none."""
     so_far = b""
-    for batch in batches if model.has_trunk_statistics else ():
+    for batch in batches[-model.statistics_batches :] if model.has_trunk_statistics else ():
         so_far = trunk.measure(served, model.begin(state, batch).activations, so_far)
     return so_far
 

@@ -31,6 +31,7 @@ class Measurement:
     _batches: list[int]
 
     def __post_init__(self) -> None:
+        self._batches = self._batches[-self._model.statistics_batches :]
         self._so_far: dict[str, list[bytes]] = {}  # by server, the digest after each batch
         self._measuring = asyncio.Lock()  # as several passes may wait for the statistics at once
 

@@ -101,6 +101,7 @@ class BottomAndHead:
         self.findings, self.held_out_identities = studies.findings, studies.held_out_identities
         self.cut, self.training_count = self._network.cut, job.studies_of(name)
         self.has_trunk_statistics = self._network.has_own_statistics
+        self.statistics_batches = settling.statistics_batches(job)
         self.settles = settling.is_done_in(job)
         self._order = SampleOrder(job, name, secret)
         self._has_zeros_sent = functools.partial(has_zeros_sent, job, name)

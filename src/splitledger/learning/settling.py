@@ -16,7 +16,7 @@ import torch
 from torch import Tensor
 
 from splitledger.config.job import Job
-from splitledger.config.versions import SECOND
+from splitledger.config.versions import SECOND, THIRD
 from splitledger.learning import draws, pooling, untrained
 from splitledger.learning.drift import FEWEST_STUDIES, Metric, checked_offsets
 from splitledger.learning.measuring import add_batch
@@ -36,6 +36,7 @@ _MOST_HELD_BYTES = 64 << 20
 # Such a task holds the features of more studies than that allows, to tell a drift from chance.
 _WANTED_STUDIES, _MOST_FEATURE_BYTES = 32, 512 << 20
 _MOST_FITTED_VALUES = 1 << 21  # of its logits. It keeps only a grid of each study's pixels.
+_MEASURED_STUDIES, _FEWEST_MEASURED = 256, 8  # the latter are batches
 _WIDEST_TRUSTED = 4.0  # difference between two of its offsets, if nothing has checked them
 
 
@@ -94,8 +95,13 @@ def most_batches(network: BuiltNetwork, job: Job, fits_offsets: bool) -> int:
 
 
 def statistics_batches(job: Job) -> int:
-    """Returns on how many of the last batches the trunk's statistics are measured."""
-    return MEASURED_BATCHES
+    """Returns on how many of the last batches the trunk's statistics are measured.
+
+    More gain nothing, and each is uploaded for every score: see journal/counting-bytes.md.
+    """
+    if job.versions.arithmetic <= THIRD.arithmetic:
+        return MEASURED_BATCHES
+    return min(MEASURED_BATCHES, max(_FEWEST_MEASURED, -(-_MEASURED_STUDIES // job.batch_size)))
 
 
 def logits_of(network: BuiltNetwork, weights: Tensors, features: Tensor, skips: Skips) -> Tensor:

@@ -185,6 +185,10 @@ class HospitalModel(Protocol):
         """Whether the trunk has running statistics, which must be measured before it can score."""
 
     @property
+    def statistics_batches(self) -> int:
+        """On how many of the batches that settle a model they are measured: the last ones."""
+
+    @property
     def settles(self) -> bool:
         """Whether the bottom and the head must be settled on a trunk before they can score."""
 
