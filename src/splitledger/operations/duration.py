@@ -22,8 +22,7 @@ from splitledger.learning.owners import owners_for
 from splitledger.learning.trunk import Trunk, sizes_of
 from splitledger.operations.sending import Sending, link_s, study_bytes
 from splitledger.protocol.models import Buffer, RoundFacts, TrunkModel
-from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
-from splitledger.trunk.aggregation.states import STANDBY_BYTES
+from splitledger.trunk.aggregation.states import needs_a_standby
 from splitledger.trunk.forks import ForkedTrunk
 
 # Processor time of all nodes together.
@@ -61,8 +60,8 @@ def duration(job: Job, cores: int) -> datetime.timedelta:
     processor_s = job.total_steps * (arithmetic_s + moving_s)
     forward_s = arithmetic_s / 3 + payload_bytes * _PAYLOAD_BYTE_S
     processor_s += sum(map(sum, map(Sending(job).forward, job.hospitals))) * forward_s
-    has_standby = job.trunk_servers > 1 and weights_bytes * CHECKPOINT_ROUNDS > STANDBY_BYTES
-    processor_s += rounds * ((1 + has_standby) * took.round_s + job.trunk_servers * spreading_s)
+    appliers = min(job.trunk_servers, 2 + needs_a_standby(weights_bytes))
+    processor_s += rounds * (appliers * took.round_s + job.trunk_servers * spreading_s)
     step_s = took.hospital_s + pass_s / threads + moving_s
     limits_s = [
         processor_s / cores,
