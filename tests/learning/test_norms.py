@@ -1,6 +1,7 @@
 """A part's norm layers give plain PyTorch's results, although its maps lie channels last."""
 
 import copy
+import functools
 import random
 from unittest import mock
 
@@ -17,6 +18,8 @@ from splitledger.learning.chains.layers import kernel
 from splitledger.learning.chains.routing import reroute_layers
 from splitledger.learning.network.building import as_received
 from splitledger.learning.network.parts import Part
+from splitledger.learning.tensors import finite_norm, require_finite
+from splitledger.protocol.models import NonFiniteError
 
 
 class Plain(nn.Module):
@@ -151,15 +154,31 @@ def test_the_kernel_refuses_a_norms_arrays_if_they_do_not_fit_together():
         return np.zeros(shape, kind)
 
     maps, vector = zeros(2, 5, 6), zeros(6)
-    sound = [maps, maps, zeros(2, 5, 6), vector, vector, zeros(3, 2, 3), zeros(2, 2, 6)]
+    sound = [maps, maps, zeros(2, 5, 6), vector, vector, zeros(3, 2, 3), zeros(6), None]
     kernel().normalise(*sound, 1e-5, False, False, 1)
     faults = [
         *((place, zeros(2, 4, 6)) for place in range(3)),
         *((0, None), (0, zeros(2, 5, 12)[..., ::2]), (0, zeros(0, 6)), (0, zeros())),
         *((2, zeros(2, 5, 12, kind=np.int16)), (3, zeros(5)), (4, zeros(3, kind=np.float64))),
         *((5, zeros(3, 2, 4)), (5, zeros(3, 3, 3)), (5, zeros(2, 2, 3)), (5, None)),
-        *((6, zeros(2, 1, 6)), (6, None)),
+        *((6, zeros(2, 6)), (7, zeros(5))),
     ]
     for place, array in faults:
         with pytest.raises(ValueError):
             kernel().normalise(*sound[:place], array, *sound[place + 1 :], 1e-5, False, False, 1)
+
+
+@pytest.mark.parametrize("count", [0, 2, 63, 64, 4097, 1_000_003])
+def test_a_gradients_norm_is_right_on_every_path_and_refuses_what_would_overflow(count):
+    values, found = drawn([count + 1], count)[1:], set()
+    for lanes in 4, 8, 16:
+        kernel().limit_lanes(lanes)
+        found.add(finite_norm("it is", [values], is_compiled=True))
+    assert [*found] == [pytest.approx(float(values.double().norm()), rel=1e-6)]
+    for wild in torch.nan, -torch.inf, 2e19:
+        for place in (0, -1) if count else ():
+            (spoilt := values.clone())[place] = wild
+            for check in require_finite, functools.partial(finite_norm, is_compiled=True):
+                with pytest.raises(NonFiniteError):
+                    check("it is", [values, spoilt])
+    require_finite("it is", [values * 1e15])

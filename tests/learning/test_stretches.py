@@ -49,14 +49,14 @@ def any_sequence(seed: int) -> tuple[nn.Module, torch.Tensor]:
     return nn.Sequential(*layers), maps
 
 
-def results(part: Part, maps: torch.Tensor) -> tuple[bytes, bool]:
+def results(part: Part, maps: torch.Tensor) -> tuple[bytes, str | None]:
     given = as_received(maps.clone()).requires_grad_(part.name == "trunk")
     forward = part.train(part.initial, given, "key")
-    may_be_sparse = last_arithmetic(forward.output) is None
+    verdict = last_arithmetic(forward.output)
     pulled = as_received(torch.cos(forward.output.detach())).detach()
     wanted = {"inputs": given} if given.requires_grad else {}
     found = forward.gradients(forward.output, pulled, **wanted)
-    return encode(found | {"output": forward.output}), may_be_sparse
+    return encode(found | {"output": forward.output}), verdict
 
 
 @pytest.mark.parametrize("name", ["bottom", "trunk"])
@@ -82,4 +82,4 @@ def test_no_stretch_is_made_where_it_could_be_told(change: str, monkeypatch) -> 
     part = Part("head" if change == "head" else "trunk", copy.deepcopy(module), arithmetic)
     with torch.autocast("cpu", enabled=change == "autocast"):
         output = part.train(part.initial, as_received(torch.ones(2, 3, 5, 5))).output
-    assert (output.grad_fn.name() == "StretchReluBackward") == (change == "none")
+    assert (output.grad_fn.name() == "StretchBackward") == (change == "none")

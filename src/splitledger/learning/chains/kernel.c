@@ -326,7 +326,7 @@ static PyObject *call_transpose(PyObject *module, PyObject *arguments) {
     return is_done ? Py_NewRef(Py_None) : NULL;
 }
 
-enum { INPUTS, PULLED, MADE, GAINS, SHIFTS, STATISTICS, GRADIENTS_OF_BOTH, NORM_ARRAYS };
+enum { INPUTS, PULLED, MADE, GAINS, SHIFTS, STATISTICS, OF_GAINS, OF_SHIFTS, NORM_ARRAYS };
 
 static bool read_norm(const Py_buffer *views, Norm *norm) {
     const Py_buffer *inputs = &views[INPUTS], *statistics = &views[STATISTICS];
@@ -338,37 +338,35 @@ static bool read_norm(const Py_buffer *views, Norm *norm) {
     Index channels = inputs->shape[inputs->ndim - 1], matrices = statistics->shape[1];
     Index groups = statistics->shape[2], pixels = inputs->len / inputs->itemsize / channels;
     bool fits = channels % groups == 0 && pixels % matrices == 0 && channels <= LARGEST_SIZE;
-    Index sizes[] = {inputs->len,  inputs->len,           inputs->len,           4 * channels,
-                     4 * channels, 12 * matrices * groups, 8 * matrices * channels};
-    for (int i = 0; i < NORM_ARRAYS; i++)
-        fits &= !views[i].buf || (views[i].len == sizes[i] &&
-                                  views[i].itemsize == (i <= MADE ? inputs->itemsize : 4) &&
-                                  (uintptr_t)views[i].buf % views[i].itemsize == 0);
-    if (!require(fits && views[views[PULLED].buf ? GRADIENTS_OF_BOTH : MADE].buf,
-                 "the norm's arrays do not agree"))
+    for (int i = 0; i < NORM_ARRAYS; i++) {
+        Index values = i == STATISTICS ? 3 * matrices * groups : channels * (i > MADE ? 1 : pixels);
+        Index size = i > MADE ? 4 : inputs->itemsize;
+        fits &= !views[i].buf || (views[i].itemsize == size && views[i].len == values * size &&
+                                  (uintptr_t)views[i].buf % size == 0);
+    }
+    if (!require(fits && (views[PULLED].buf || views[MADE].buf), "the norm's arrays do not agree"))
         return false;
     norm->inputs = inputs->buf, norm->pulled = views[PULLED].buf, norm->made = views[MADE].buf;
     norm->weight = views[GAINS].buf, norm->bias = views[SHIFTS].buf;
     norm->mean = statistics->buf, norm->scale = norm->mean + matrices * groups;
     norm->variance = norm->scale + matrices * groups;
-    if ((norm->of_weight = views[GRADIENTS_OF_BOTH].buf))
-        norm->of_bias = norm->of_weight + matrices * channels;
+    norm->of_weight = views[OF_GAINS].buf, norm->of_bias = views[OF_SHIFTS].buf;
     norm->matrices = matrices, norm->rows = pixels / matrices, norm->channels = channels;
     norm->group = channels / groups, norm->value_bytes = inputs->itemsize;
     return true;
 }
 
-/* Takes (inputs, pulled, made, weight, bias, statistics, gradients, epsilon, rectifies, is_fixed,
- * threads). The maps are contiguous, with their channels last. `statistics` has the mean, the scale
- * and the variance of each matrix and group. Without `pulled`, it writes those and the output. With
- * it, it writes the inputs' gradient, and each matrix's `gradients` of the weight and the bias. */
+/* Takes (inputs, pulled, made, weight, bias, statistics, of_weight, of_bias, epsilon, rectifies,
+ * is_fixed, threads). The maps are contiguous, with their channels last. `statistics` has the mean,
+ * the scale and the variance of each matrix and group. Without `pulled`, it writes those and the
+ * output. With it, it writes whichever of the three gradients are not None. */
 static PyObject *call_normalise(PyObject *module, PyObject *arguments) {
     PyObject *arrays[NORM_ARRAYS];
     int rectifies, is_fixed, threads;
     float epsilon;
-    if (!PyArg_ParseTuple(arguments, "OOOOOOOfppi", &arrays[0], &arrays[1], &arrays[2], &arrays[3],
-                          &arrays[4], &arrays[5], &arrays[6], &epsilon, &rectifies, &is_fixed,
-                          &threads))
+    if (!PyArg_ParseTuple(arguments, "OOOOOOOOfppi", &arrays[0], &arrays[1], &arrays[2], &arrays[3],
+                          &arrays[4], &arrays[5], &arrays[6], &arrays[7], &epsilon, &rectifies,
+                          &is_fixed, &threads))
         return NULL;
     Norm norm = {chosen_path, .epsilon = epsilon, .rectifies = rectifies, .is_fixed = is_fixed};
     Py_buffer views[NORM_ARRAYS] = {0};

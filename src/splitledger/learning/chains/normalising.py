@@ -34,8 +34,8 @@ def forward(
     """Returns the output, and the means, scales and variances. BatchNorm has no `groups`."""
     shape = (inputs.shape[0], groups) if groups else (1, inputs.shape[1])
     made, statistics = torch.empty_like(inputs), np.empty((3, *shape), np.float32)
-    arrays = _pixels(inputs), None, _pixels(made), dense(weight), dense(bias), statistics, None
-    kernel().normalise(*arrays, eps, rectifies, False, torch.get_num_threads())
+    arrays = _pixels(inputs), None, _pixels(made), dense(weight), dense(bias), statistics
+    kernel().normalise(*arrays, None, None, eps, rectifies, False, torch.get_num_threads())
     return made, statistics
 
 
@@ -54,12 +54,13 @@ def backward(
     if pulled is None or not pulled.flags.c_contiguous:
         pulled = _pixels(torch.empty_like(inputs).copy_(gradient))
     made = torch.empty_like(inputs) if wanted[0] else None
-    sums = np.empty((2, statistics.shape[1], inputs.shape[1]), np.float32)
+    of_weight, of_bias = (
+        inputs.new_empty(inputs.shape[1], dtype=torch.float32) if each else None
+        for each in wanted[1:]
+    )
     maps = _pixels(inputs), pulled, None if made is None else _pixels(made)
-    how = 0, rectifies, is_fixed, torch.get_num_threads()
-    kernel().normalise(*maps, dense(weight), dense(bias), statistics, sums, *how)
-    totals = np.add.accumulate(sums, 1)[:, -1]  # which, unlike a sum, has a stated order
-    of_weight, of_bias = (torch.tensor(totals[i]) if wanted[1 + i] else None for i in range(2))
+    vectors = dense(weight), dense(bias), statistics, dense(of_weight), dense(of_bias)
+    kernel().normalise(*maps, *vectors, 0, rectifies, is_fixed, torch.get_num_threads())
     return made, of_weight, of_bias
 
 

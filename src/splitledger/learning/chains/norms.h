@@ -1,7 +1,7 @@
 /* The statistics of BatchNorm and GroupNorm, and their division among threads.
  *
- * The maps are matrices with a row for each pixel, and each group of a matrix's columns has one mean
- * and one variance. BatchNorm has one matrix, and groups of one. GroupNorm has a matrix a study.
+ * The maps are matrices with a row for each pixel, and each group of columns has one mean and one
+ * variance. BatchNorm has one matrix, and groups of one. GroupNorm has a matrix for each study.
  *
  * A column is added up in a *cascade*: runs of 16 or more rows, then runs of such runs, and so on.
  * Products are first cut into pieces, whose sums go through a further cascade. This is the order of
@@ -18,7 +18,8 @@ typedef struct {
     const float *weight, *bias;  /* either may be NULL */
     float *mean, *scale;         /* of each matrix and group */
     float *variance;             /* likewise, going forward */
-    float *of_weight, *of_bias;  /* of each matrix and channel, going backward */
+    float *of_weight, *of_bias;  /* either may be NULL */
+    float *shares;               /* each matrix's share of the one, and then of the other */
     Index matrices, rows, channels, group, value_bytes;
     float epsilon;
     bool rectifies, is_fixed; /* it is fixed if its statistics do not follow from its inputs */
@@ -62,7 +63,7 @@ static float *total_of(const Path *path, Cascade *cascade) {
     return cascade->levels;
 }
 
-/* Leaves each column's totals in the strip's `sums` and `products`, as far as the sweep has them. */
+/* Leaves each column's totals in the strip's `sums` and `products`, if the sweep has them. */
 static void add_columns(const Norm *norm, Sweep sweep, Strip *strip, float *levels) {
     const Path *path = norm->path;
     Index width = norm->width, rows = norm->rows, piece_rows = most(1, PIECE_VALUES / strip->step);
@@ -129,7 +130,8 @@ static void norm_backward(const Norm *norm, Strip *strip, float *levels, Index c
     float count = norm->rows * size;
     spread_statistics(norm, strip, channel, group);
     add_columns(norm, PULLS, strip, levels);
-    float *of_weight = norm->of_weight + group * size, *of_bias = norm->of_bias + group * size;
+    float *of_weight = norm->shares + group * size;
+    float *of_bias = of_weight + norm->matrices * norm->channels;
     for (Index first = 0; first < strip->columns; first += size, group++) {
         float scale = norm->scale[group], along = 0, alike = 0;
         for (Index i = first; i < first + size; i++) {
@@ -179,6 +181,12 @@ static void norm_tasks(int64_t thread, int64_t end_thread, void *shared) {
     }
 }
 
+static void add_matrices(const Norm *norm, float *total, const float *shares) {
+    for (Index matrix = 0; total && matrix < norm->matrices; matrix++, shares += norm->channels)
+        for (Index channel = 0; channel < norm->channels; channel++)
+            total[channel] = matrix ? total[channel] + shares[channel] : shares[channel];
+}
+
 /* Returns false if memory is short. Threads share a matrix only if there are too few of those. */
 static bool normalise(Norm *norm, Index threads) {
     threads = least(threads, 1 + norm->matrices * norm->rows * norm->channels / VALUES_A_THREAD);
@@ -186,11 +194,18 @@ static bool normalise(Norm *norm, Index threads) {
     Index strips = parts(threads, norm->matrices);
     norm->columns = least(norm->channels, rounded(parts(norm->channels, strips), unit));
     norm->width = rounded(norm->columns, 16);
-    /* Several rows at once halve the time in the cache, but double it if they lie apart in memory. */
+    /* Several rows at once halve the time in the cache, but double it for wide rows in memory. */
     Index row_bytes = norm->channels * norm->value_bytes;
     norm->rows_at_once = row_bytes < 128 || norm->rows * row_bytes <= CACHED_BYTES ? 16 : 1;
-    norm->memory = aligned_alloc(64, 4 * threads * NORM_LINES * norm->width);
-    bool is_done = norm->memory && run(norm_tasks, threads, norm);
+    Index lines = threads * NORM_LINES * norm->width, shares = norm->matrices * norm->channels;
+    if (!(norm->memory = aligned_alloc(64, rounded(4 * (lines + 2 * shares), 64))))
+        return false;
+    norm->shares = norm->memory + lines;
+    bool is_done = run(norm_tasks, threads, norm);
+    if (is_done && norm->pulled) {
+        add_matrices(norm, norm->of_weight, norm->shares);
+        add_matrices(norm, norm->of_bias, norm->shares + shares);
+    }
     free(norm->memory);
     return is_done;
 }

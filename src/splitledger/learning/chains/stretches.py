@@ -26,9 +26,8 @@ class Link(NamedTuple):
 
 def run(links: list[Link], inputs: Tensor) -> Tensor:
     weights = [each for link in links for each in (link.module.weight, link.module.bias)]
-    function = StretchRelu if links[-1].rectifies else Stretch
     with layers.unwatched():
-        output: Tensor = function.apply(links, inputs, *weights)  # type: ignore[no-untyped-call]
+        output: Tensor = Stretch.apply(links, inputs, *weights)  # type: ignore[no-untyped-call]
     return output
 
 
@@ -56,8 +55,12 @@ class Stretch(torch.autograd.Function):
             return _gradients(context, *given)
 
 
-class StretchRelu(Stretch):
-    """Its name in the graph tells `network/zeros.py` that a ReLU comes last."""
+def last_operation(node: Any) -> str:
+    """Returns the name that autograd would have given to a stretch's last layer."""
+    last = node.links[-1]
+    if last.rectifies or last.convolution:
+        return "Relu" if last.rectifies else "Convolution"
+    return "NativeGroupNorm" if type(last.module) is nn.GroupNorm else "NativeBatchNorm"
 
 
 def _normalised(link: Link, inputs: Tensor, weight: Any, bias: Any) -> tuple[Tensor, Array]:

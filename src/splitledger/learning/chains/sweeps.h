@@ -1,5 +1,5 @@
-/* BatchNorm and GroupNorm, as sweeps over a matrix with a row for each pixel. blocks.h includes this
- * file once for each kind of vector. A lane is a channel, so here too its width changes no bit.
+/* BatchNorm and GroupNorm, as sweeps over a matrix with a row for each pixel. blocks.h includes
+ * this file once for each kind of vector. A lane is a channel, so their number changes no bit.
  *
  * Going forward, three sweeps find the mean, the variance about that mean, and the output. Going
  * backward, one finds two sums, and another the inputs' gradient. A ReLU after the norm costs no

@@ -219,7 +219,7 @@ class Part:
         chance = self._draws(self.name, *key) if self.keys_draws else contextlib.nullcontext()
         lending = _reparametrize_module(module, lent, tie_weights=self._has_ties)
         with alone(self.is_users), self._kernels(), chance, lending:
-            is_plain = self._is_all_plain and training and sequences.is_pytorch_plain()
+            is_plain = training and self.name != "head" and self._has_no_users_code()
             if isinstance(through, BottomRun):
                 output = through(module, given[0], is_plain)
             elif through or (is_plain and self.name == "trunk"):
@@ -231,15 +231,17 @@ class Part:
             weights.update((each, left[each].detach()) for each in self.momenta)
         return list(output) if self.has_skips else [output]
 
+    def _has_no_users_code(self) -> bool:
+        return self._is_all_plain and sequences.is_pytorch_plain()
+
     def _module_for_a_pass(self, training: bool) -> nn.Module:
-        is_reusable = self._is_all_plain and sequences.is_pytorch_plain()
-        if not training and is_reusable:
+        if not training and self._has_no_users_code():
             if not hasattr(self._threads, "scoring"):
                 self._threads.scoring = copy.deepcopy(self._hollow)
             module = self._threads.scoring
         elif not training:
             module = copy.deepcopy(self._hollow)
-        elif self.name == "bottom" and not (self.trusts_its_trial or is_reusable):
+        elif self.name == "bottom" and not (self.trusts_its_trial or self._has_no_users_code()):
             # Other steps go forward before this one goes back, and may set the same attributes.
             module = self._new_module()
         else:

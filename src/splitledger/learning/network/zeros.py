@@ -17,12 +17,12 @@ from torch import Tensor
 
 from splitledger.learning import draws
 from splitledger.learning.chains.rectified import ConvolutionRelu
-from splitledger.learning.chains.stretches import StretchRelu
+from splitledger.learning.chains.stretches import Stretch, last_operation
 from splitledger.learning.chains.tiles import TiledConvolutionRelu
 from splitledger.learning.network.parts import Part
 from splitledger.learning.tensors import Tensors, encode, is_missing
 
-_RELUS = {"Relu", *(each.__name__ for each in (ConvolutionRelu, StretchRelu, TiledConvolutionRelu))}
+_RELUS = {"Relu", ConvolutionRelu.__name__, TiledConvolutionRelu.__name__}
 _PICKING = {
     *("Alias", "Cat", "Clone", "Permute", "ReshapeAlias", "Select", "Slice", "Split", "Squeeze"),
     *("SplitWithSizes", "Stack", "T", "Transpose", "Unbind", "UnsafeView", "Unsqueeze", "View"),
@@ -37,6 +37,8 @@ def last_arithmetic(activations: Tensor) -> str | None:
         if (node := nodes.pop()) is None:  # nothing before it is trained
             continue
         name = type(node).__name__.partition("Backward")[0]
+        if getattr(node, "_forward_cls", None) is Stretch:
+            name = last_operation(node)
         if name in _PICKING or (name == "Mul" and _is_dropout(node)):
             nodes += [earlier for earlier, _ in node.next_functions]
         elif not (name in _RELUS or (name == "Hardtanh" and node._saved_min_val == 0)):  # ReLU6
