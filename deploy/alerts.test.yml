@@ -61,3 +61,25 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="SiteNotSaving", hospital="stuck"}', value: 1}
+  - name: a hospital outside its hours is no fault, and its alert says when it will be back
+    interval: 1m
+    input_series:
+      - {series: 'splitledger_saved_steps_total{run="a"}', values: 300x25}
+      - {series: 'splitledger_phase{run="a", phase="training"}', values: 1x25}
+      - {series: 'splitledger_outside_hours{run="a"}', values: 1x25}
+      - {series: 'splitledger_hospital_back_timestamp_seconds{run="a", hospital="h"}', values: 68400x25}
+      - {series: 'splitledger_site_saved_steps{hospital="h"}', values: 5x25}
+      - {series: 'splitledger_site_job_steps{hospital="h"}', values: 9x25}
+      - {series: 'splitledger_site_paused{hospital="h"}', values: 0x25}
+      - {series: 'splitledger_site_back_timestamp_seconds{hospital="h"}', values: 68400x25}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="HospitalOutsideHours"}', value: 1}
+    alert_rule_test:
+      - alertname: HospitalOutsideHours
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: info, run: a, hospital: h}
+            exp_annotations: {summary: "h is outside its hours until 1970-01-01 19:00:00 +0000 UTC."}

@@ -16,6 +16,7 @@ groups:
         expr: |
           increase(splitledger_saved_steps_total[5m]) == 0
           and on (run) splitledger_phase{phase="training"} == 1
+          unless on (run) splitledger_outside_hours == 1
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "No step is being saved. The console says why."}
@@ -24,6 +25,10 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.hospital }} is out of touch, or has steps left and saves none."}
+      - alert: HospitalOutsideHours  # it is no fault, and needs nobody
+        expr: splitledger_hospital_back_timestamp_seconds
+        labels: {severity: info}
+        annotations: {summary: "{{ $labels.hospital }} is outside its hours until {{ $value | humanizeTimestamp }}."}
       - alert: HospitalOftenRefused
         expr: |
           rate(splitledger_hospital_refused_steps_total[15m])
@@ -73,6 +78,7 @@ groups:
           changes(splitledger_site_saved_steps[5m]) == 0
           and splitledger_site_saved_steps < splitledger_site_job_steps
           and splitledger_site_paused == 0
+          unless splitledger_site_back_timestamp_seconds
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.hospital }} saves no steps. See its `waiting` file."}

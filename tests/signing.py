@@ -22,6 +22,7 @@ from splitledger.protocol.entries import (
     Evaluation,
     GroupCommit,
     Join,
+    Limited,
     NoScore,
     Part,
     Refuse,
@@ -88,6 +89,8 @@ def hospital_of(entry: Entry) -> str | None:
         case Save(step=step) | Refuse(step=step):
             return step.id.hospital
         case Evaluation(hospital=name) | Waive(hospital=name) | NoScore(hospital=name):
+            return name
+        case Limited(hospital=name):
             return name
         case Join(hospital=name) | Score(hospital=name) | Part(party=name) if name != TRUNK:
             return name

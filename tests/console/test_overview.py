@@ -11,7 +11,18 @@ from splitledger.config.training import Training
 from splitledger.console.web.chronicle import Event
 from splitledger.console.web.metrics import exposition
 from splitledger.console.web.overview import Overview
-from splitledger.protocol.entries import Add, Elect, Join, Mark, NoScore, Pause, Resume, Score
+from splitledger.protocol.entries import (
+    Add,
+    Elect,
+    Join,
+    Limit,
+    Limited,
+    Mark,
+    NoScore,
+    Pause,
+    Resume,
+    Score,
+)
 from splitledger.protocol.messages import Disk
 from tests.console.made_up import DIGEST, MadeUp
 
@@ -204,3 +215,35 @@ def test_a_researcher_sees_the_network_the_epoch_and_only_shared_scores(
     expect(page.locator("#scores")).to_contain_text("best")
     expect(page.locator("#scores")).to_contain_text("from 1, without hospital-0")
     expect(page.locator("#verdict")).to_contain_text("low on disk space")
+
+
+def test_a_hospital_outside_its_hours_is_no_fault_until_it_is_late(tmp_path: Path, page: Page):
+    run, site = MadeUp(JOB, tmp_path), "hospital-3"
+    back_minute = int(run.time) // 60 + 10
+
+    def after(seconds: int, *saving: str) -> Overview:
+        for _ in range(seconds // 2):
+            for hospital in saving:
+                run.save(hospital)
+            overview = run.look()
+        return overview
+
+    after(10, *JOB.hospitals)
+    run.write(Limited(site, Limit(1, 20_000, 600, back_minute)), Mark(0))
+    run.connected.remove(site)
+    overview = after(700, *JOB.hospitals[:3])
+    assert healths(overview) == [*["saving"] * 3, "resting"]
+    assert not overview.notices and not any(each.is_fault for each in overview.events)
+    metrics = exposition(overview).decode()
+    assert not re.search(r"hospital_not_saving\S+ 1", metrics)
+    [back_s] = re.findall(r'back_timestamp_seconds{hospital="hospital-3",\S+ (\S+)', metrics)
+    assert float(back_s) == 60 * back_minute
+    page.goto(run.write_page(tmp_path / "page.html"))
+    expect(page.locator("#verdict")).to_contain_text(f"{site} is outside its hours, and is back on")
+    expect(page.locator("#hospitals .tile", has_text="20 Mbit/s")).to_contain_text("back on 9 Sep")
+    assert healths(after(240, *JOB.hospitals[:3]))[3] == "absent"
+    run.connected.add(site)  # its clock is slow
+    assert healths(after(60, *JOB.hospitals[:3]))[3] == "resting"
+    run.write(Limited(site, Limit(2, 20_000)))
+    assert not after(10, *JOB.hospitals[:3]).notices
+    assert healths(after(4, *JOB.hospitals)) == ["saving"] * 4

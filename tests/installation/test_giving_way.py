@@ -6,12 +6,13 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from splitledger.concurrency import Waits
 from splitledger.jobs import lifecycle
 from splitledger.jobs.queue_follower import MOST_HELD, QueueFollower
 from splitledger.protocol.alliance import Alliance
-from splitledger.protocol.entries import encode
+from splitledger.protocol.entries import Limit, encode
 from splitledger.protocol.job_life import Decision, Look, Memory, decide
 from splitledger.protocol.notices import Answer, Close, Kept, Offer, Open
 from splitledger.protocol.queue import Queued
@@ -151,3 +152,20 @@ def test_a_job_that_stores_nothing_while_another_fills_the_ledger_waits_until_it
     assert not (own._in_line() or any(say(queue, ("trunk-1", Open(stranded.run, 1, 2)))))
     say(queue, ("trunk-0", Kept(stranded.run, 1, stranded.end)))
     assert own._in_line() == [stranded]
+
+
+@pytest.mark.parametrize(("resting", "gives_way"), [("a", True), ("ab", False), ("b", False)])
+def test_a_job_gives_way_for_a_resting_site_unless_the_next_could_not_work_either(
+    resting: str, gives_way: bool
+) -> None:
+    """Only site a has steps left. Both sites call, and the job would retire an absent one."""
+    queue, status, memory = lined_up(one="ab", two="ab"), training("a", "b"), Memory()
+    job, status.saved_by_hospital["b"] = queue.open[0], 9
+    job.job = replace(job.job, retire_after_s=86_400.0)
+    status.limits = {site: Limit(1, rest_s=3600) for site in resting}
+    seen = {"queue": queue, "job": job, "status": status, "in_line": queue.in_line, "survey": {}}
+    for now_s in range(0, 60, 2):
+        called_s = dict.fromkeys("ab", now_s)
+        decision = decide(Look(now_s=now_s, server="trunk-0", called_s=called_s, **seen), memory)
+        memory = decision.memory
+    assert bool(decision.close and decision.close.gives_way) == gives_way

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from splitledger.cli import jobs
 from splitledger.config.timing import SCORING_S
 from splitledger.jobs import commands
-from splitledger.protocol.entries import StopWaiting
+from splitledger.protocol.entries import Limit, StopWaiting
 from splitledger.protocol.job_life import Look, Memory, decide
 from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.snapshots import Snapshot
@@ -80,3 +80,20 @@ def test_cancel_says_so_if_it_has_only_ended_the_wait_for_scores(monkeypatch, ca
     monkeypatch.setattr(commands, "cancel", mock.AsyncMock(return_value=job))
     jobs.cancel(Path(), "first")
     assert "takes no more scores" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("epochs", [0, 5])
+@pytest.mark.parametrize("comes_back", [True, False])
+def test_the_waits_for_a_sites_scores_begin_when_its_hours_do(epochs, comes_back) -> None:
+    finished, night_s = Finished(epochs), 100 * SCORING_S
+    finished.job.job = replace(finished.job.job, retire_after_s=SCORING_S)
+    finished.status.may_change_best = bool(epochs)
+    finished.status.limits = {SITE: Limit(1, rest_s=int(night_s))}
+    for waiting in finished.at(0), finished.at(night_s - 1):
+        assert not (waiting.close or waiting.orders) and SITE in waiting.words
+    if comes_back:
+        finished.status.limits = {SITE: Limit(2)}
+    for waiting in finished.at(night_s), finished.at(night_s + SCORING_S - 2):
+        assert not (waiting.close or waiting.orders)
+    last = finished.at(night_s + SCORING_S)
+    assert last.orders == [StopWaiting()] if epochs else last.close

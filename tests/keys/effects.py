@@ -87,7 +87,7 @@ def node_files(path: Path) -> object:
     with Links(job := load_job(path), folder := RunFolder(path.with_suffix(""))) as links:
         write_node_files(job, "0123abcd", folder, links)
     told = (read_toml(folder.node_file(name), NodeConfig) for name in job.nodes)
-    return [([*each.servers], each.zones.of, each.mirror) for each in told]
+    return [([*each.servers], each.zones.of, each.mirror, each.limits) for each in told]
 
 
 def disk_plan(path: Path) -> object:

@@ -91,7 +91,7 @@ def write_keys(path: Path, keys: dict[str, object]) -> Path:
         table, _, name = key.rpartition(".")
         if value is None:
             continue
-        if table in ("pace", "event"):
+        if table in ("pace", "limits", "event"):
             job.setdefault(table, [{}])[0][name] = value
         else:
             (job.setdefault(table, {}) if table else job)[name] = value

@@ -57,6 +57,7 @@ EARLIER = NPZ | {"trunk_servers": 1, "event": [{"at": 0.1, "action": "snapshot"}
 CLUSTER = {"studies": [640, 6400]}
 LONG = {"studies": [3_000_000]}
 LINK = STAND_IN | {"pace.target": "hospital-0", "pace.link_mbit_s": 1.0}
+LIMITS = STAND_IN | {"limits.target": "hospital-0", "limits.hours": ["19:00-06:00"]}
 FAULT = STAND_IN | {"event.at": 0.5, "event.action": "pause", "event.target": "trunk-0"}
 SNAPSHOT = STAND_IN | {"event.at": 0.5, "event.action": "snapshot"}
 RECORD = CLUSTER | {"versions.rules": 3, "versions.arithmetic": 3}
@@ -275,7 +276,7 @@ ROWS = [
     Acts("disks.mirror", True, STAND_IN, [by.node_files]),
     Acts("disks.history_mib", 900, LONG | {"disks.mirror": True}, [by.disk_plan]),
     Acts("disks.prune_unmirrored", True, LONG | {"disks.history_mib": 900}, [by.disk_plan]),
-    # [[pace]] and [[event]]
+    # [[pace]], [[limits]] and [[event]]
     Acts("pace.target", "hospital-*", LINK | {"studies": [8, 8]}, [by.links]),
     Acts("pace.link_mbit_s", 100.0, LINK, [by.links]),
     Acts("pace.rtt_ms", 40, LINK, [by.links]),
@@ -285,6 +286,11 @@ ROWS = [
         STAND_IN,
         "takes its place",
     ),
+    Acts("limits.target", "hospital-*", LIMITS | {"studies": [8, 8]}, [by.node_files]),
+    Acts("limits.mbit_s", 20.0, LIMITS, [by.node_files]),
+    Acts("limits.hours", ["Sat,Sun"], LIMITS, [by.node_files]),
+    Acts("limits.time_zone", "Asia/Tokyo", LIMITS, [by.node_files]),
+    Refused("limits", [{"target": "hospital-0"}, {"target": "hospital-*"}], STAND_IN, "its place"),
     Acts("event.at", 0.7, FAULT, [by.faults]),
     Acts("event.action", "isolate", FAULT, [by.faults]),
     Acts("event.target", "trunk-1", FAULT, [by.faults]),

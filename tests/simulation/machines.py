@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from splitledger.concurrency import Waits, first_cause, now_s
 from splitledger.config.job import MEMBERS
+from splitledger.config.limits import Limits
 from splitledger.config.policy import Policy
 from splitledger.config.zones import NO_ZONES
 from splitledger.errors import FatalError, LostPartError, StartAgainError
@@ -144,6 +145,8 @@ class Machine:
         self.is_gone = self.is_superseded = False
         self.has_a_valid_certificate = True
         self.closing: Closing | None = None  # what a server is told, once its job is closed
+        self.limits: Limits | None = None  # in a hospital's node file, from its next start on
+        self.day_ahead_s = 0.0  # its time of day, less the world's time
         self.free_bytes = 1 << 40  # as its gauge reads
         self._alliance, self._world, self._oracle = alliance, alliance.world, alliance.oracle
         self._applied = 0  # how many times a hospital's weights have changed
@@ -320,6 +323,8 @@ class Machine:
             waits=self.disk.waits,
             chance=random.Random(self._world.chance.getrandbits(64)),
             mirror=FakeMirror(process, self.mirror) if self.has_mirror else None,
+            limits=self.limits and (lambda: self.limits),
+            time_s=lambda: self.day_ahead_s + self._world.now_s,
         )
         model = HospitalHashes(job, self.name, alliance.overflows, self._note_applied)
         model.has_trunk_statistics = self._oracle.has_statistics = alliance.shape.has_statistics

@@ -35,6 +35,7 @@ from splitledger.operations.operator import Operator
 from splitledger.operations.recovery import recover_ledger
 from splitledger.process import waiting_for
 from splitledger.protocol.generations import AWAITED_LOG, AWAITED_RECOVERY
+from splitledger.protocol.limits import rests_of
 from splitledger.protocol.messages import Status
 from splitledger.protocol.rounds import KeptHistory
 from splitledger.protocol.sightings import Roll
@@ -194,6 +195,7 @@ class Cluster:
             self._links.watch_relays(),
             self._start_new_nodes(),
             self._note_pauses(),
+            self._note_rests(),
             self._stop_if_beyond_repair(),
             room.keep_watching(self.folder.root),
         ]
@@ -338,6 +340,21 @@ class Cluster:
             await self.changed.until(is_paused)
             with self.logbook.outage(EVERY_NODE, restarts=False):
                 await self.changed.until(lambda: not is_paused())
+
+    async def _note_rests(self) -> None:
+        """Likewise for the time that a hospital spends outside its hours."""
+        outages: dict[str, contextlib.ExitStack] = {}
+
+        def resting() -> set[str]:
+            limits = self.progress.newest.limits if self.progress.newest else {}
+            return {*rests_of(limits, limits)}
+
+        while await self.changed.until(lambda: resting() != outages.keys()):
+            for name in resting() - outages.keys():
+                outages[name] = contextlib.ExitStack()
+                outages[name].enter_context(self.logbook.outage(name, restarts=False))
+            for name in outages.keys() - resting():
+                outages.pop(name).close()
 
     def _roll(self) -> Roll:
         sites = [node for name, node in self.nodes.items() if name in self.job.hospitals]

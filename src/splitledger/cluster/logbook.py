@@ -10,6 +10,7 @@ from splitledger.clock import time_of_day_s
 from splitledger.config.chosen import Chosen
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Event
+from splitledger.config.limits import LimitsOf
 from splitledger.config.names import Sites
 from splitledger.config.scans import Scans
 from splitledger.config.versions import LOGBOOK
@@ -61,6 +62,7 @@ class Logbook(msgspec.Struct):
     scans: Scans | None = None  # the job's, as the node files were last given it
     start: str | None = None  # the ID of the run whose weights it began with
     chosen: Chosen = Chosen()  # for the settings that the job file leaves out
+    limits: tuple[LimitsOf, ...] = ()  # the job's, as the node files were last given them
     stretches: list[Stretch] = []
     fired: list[Fired] = []
     usage: dict[str, Usage] = {}

@@ -19,6 +19,7 @@ from splitledger.cluster.logbook import Logbook, logbook_path
 from splitledger.cluster.machine import HOST, this_machine, usable_cores
 from splitledger.cluster.resuming import (
     check_npz,
+    follow_limits,
     follow_scans,
     other_source,
     require_own_servers,
@@ -81,13 +82,14 @@ def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Logbook]]
                 require_own_servers(folder, Logbook.load(folder))
                 check_npz(job, folder)
                 follow_scans(job, folder, Logbook.load(folder))
+                follow_limits(job, folder, Logbook.load(folder))
             if not _is_the_folders(job_file, folder):
                 _write_job(job, folder)
             if not logbook_path(folder).exists():
                 _create(job, folder, inherited)
             logbook = Logbook.load(folder)
-            if logbook.chosen != job.chosen:
-                logbook.chosen = job.chosen
+            if (logbook.chosen, logbook.limits) != (job.chosen, job.limits):
+                logbook.chosen, logbook.limits = job.chosen, job.limits
                 logbook.save(folder)
         except OSError as error:
             raise BadInputError(
@@ -272,6 +274,7 @@ def write_node_files(job: Job, run: str, folder: RunFolder, links: Links) -> Non
         if job.disks.mirror and role == "hospital":
             make_folder(folder.mirror)
             config = replace(config, mirror=str(RunFolder(Path("..")).mirror))
+        config = replace(config, limits=job.limits_of(name))
         if job.scans and role == "hospital":
             config = replace(config, scans=job.scans.of(name))
         write_node_file(folder, config, job, is_trial=True)

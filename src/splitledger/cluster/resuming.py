@@ -109,6 +109,17 @@ def follow_scans(job: Job, folder: RunFolder, logbook: Logbook) -> None:
         logbook.save(folder)
 
 
+def follow_limits(job: Job, folder: RunFolder, logbook: Logbook) -> None:
+    """An edit of the job's `[[limits]]` replaces a hospital's own. Otherwise those stay."""
+    now = job.grown(logbook.admitted)
+    then = replace(now, limits=logbook.limits)
+    for name in now.hospitals:
+        path = folder.node_file(name)
+        if then.limits_of(name) != now.limits_of(name) and path.exists() and path.stat().st_size:
+            config = read_toml(path, NodeConfig, without="limits")
+            write_toml(path, replace(config, limits=now.limits_of(name)))
+
+
 def check_finished(job: Job, folder: RunFolder) -> None:
     """No hospital will start, and so none would notice that its studies were edited in place."""
     for name in job.hospitals if job.data.findings else ():

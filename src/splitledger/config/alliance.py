@@ -179,9 +179,9 @@ def load_alliance(path: Path) -> tuple[Alliance, Job]:
             f"{alliance.job}: `zones` works only with `splitledger run`, on one machine. Remove "
             f"it, and name the zones under `[zones]` in {path}."
         )
-    if job.start or job.event or job.pace:
+    if job.start or job.event or job.pace or job.limits:
         raise BadInputError(
-            f"{alliance.job}: `start`, `event` and `pace` work only with `splitledger run`, on one "
-            "machine. Remove them."
+            f"{alliance.job}: `start`, `event`, `pace` and `limits` work only with `splitledger "
+            "run`, on one machine. Remove them."
         )
     return alliance, job

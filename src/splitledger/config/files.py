@@ -19,9 +19,10 @@ class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     """A table of a configuration file. A misspelt key is an error, never a silent default."""
 
 
-def read_toml(path: Path, schema: type[T]) -> T:
+def read_toml(path: Path, schema: type[T], without: str = "") -> T:
     try:
-        return msgspec.convert(tomllib.loads(path.read_text("utf-8")), schema)
+        keys = tomllib.loads(path.read_text("utf-8"))
+        return msgspec.convert({key: of for key, of in keys.items() if key != without}, schema)
     except OSError as error:
         raise BadInputError(f"{path}: {error.strerror}. Check the path.") from None
     except (tomllib.TOMLDecodeError, UnicodeDecodeError) as error:

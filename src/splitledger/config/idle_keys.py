@@ -212,6 +212,10 @@ def _of_the_drill(job: Job) -> Iterator[_Idle]:
     for at in sorted({*range(len(job.pace))} - {*last.values()}):
         fix = "Give a hospital's speed and delay in one table, and put `hospital-*` first."
         yield _Idle(f"pace[{at}]", "a later `[[pace]]` takes its place", fix)
+    last = {name: at for at, each in enumerate(job.limits) for name in job.targets(each.target)}
+    for at in sorted({*range(len(job.limits))} - {*last.values()}):
+        fix = "Give a hospital's speed and hours in one table, and put `hospital-*` first."
+        yield _Idle(f"limits[{at}]", "a later `[[limits]]` takes its place", fix)
     for at, event in enumerate(job.event):
         if event.for_s and event.action == "snapshot":
             yield _Idle(f"event[{at}].for_s", "a snapshot is no fault, and has no duration")

@@ -16,6 +16,7 @@ from msgspec.structs import force_setattr, replace
 from splitledger.config import training
 from splitledger.config.chosen import MOST_IN_FLIGHT, Chosen, chosen_for_run, left_open, only
 from splitledger.config.files import Section, read_toml
+from splitledger.config.limits import Limits, LimitsOf
 from splitledger.config.names import (
     EVERY_HOSPITAL,
     Sites,
@@ -284,6 +285,10 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
     pace: tuple[Pace, ...] = ()
     """Only for `run`: simulates a hospital's link. If several tables match, the last applies."""
 
+    limits: tuple[LimitsOf, ...] = ()
+    """Only for `run`: writes `[limits]` into a hospital's node file. If several tables match, the
+    last applies."""
+
     event: tuple[Event, ...] = ()
     """Only for `run`: simulates a fault. See docs/how-to/one-machine.md#rehearse-faults."""
 
@@ -341,6 +346,8 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
             )
         for index, pace in enumerate(self.pace):
             _check_target(f"pace[{index}]", pace.target, [*self.hospitals, EVERY_HOSPITAL])
+        for index, limits in enumerate(self.limits):
+            _check_target(f"limits[{index}]", limits.target, [*self.hospitals, EVERY_HOSPITAL])
         if self.zones and self.zones > self.trunk_servers:
             raise ValueError(
                 f"`zones` is {self.zones}, but there are only {self.trunk_servers} trunk servers "
@@ -500,6 +507,10 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
         if self.is_a_zone(target):
             return [node for node, zone in self.zone_by_node.items() if zone == target]
         return self.members if target == "leader" else fnmatch.filter(self.nodes, target)
+
+    def limits_of(self, hospital: str) -> Limits | None:
+        matching = [each for each in self.limits if hospital in self.targets(each.target)]
+        return matching[-1].own if matching else None
 
     def is_a_role(self, target: str) -> bool:
         """Says whether the target is whichever node has that role when the event fires."""

@@ -12,13 +12,14 @@ from msgspec import Meta
 from splitledger.config.chosen import Machine
 from splitledger.config.files import Section, read_toml
 from splitledger.config.job import Job, check_members, load_job
+from splitledger.config.limits import Limits
 from splitledger.config.names import Sites, check_names, is_hospital, name_problem
 from splitledger.config.own_settings import require_own
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
 from splitledger.config.versions import require_known_format
 from splitledger.config.zones import NO_ZONES, Zones
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, is_passing
 
 Address = Annotated[str, Meta(pattern=r"^[!-~]+:[0-9]{1,5}\Z", max_length=300)]
 _NOT_A_HOSPITAL = re.compile(r"(trunk|ledger)-(0|[1-9][0-9]*)|operator(-[a-z0-9]{1,32})?")
@@ -104,6 +105,10 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     """Which jobs a hospital accepts, and what it shares. See
     docs/how-to/hospital.md#set-your-scans-and-your-policy."""
 
+    limits: Limits | None = None  # a running hospital goes by `own_limits.py`
+    """How fast and in which hours a hospital works. See
+    docs/how-to/hospital.md#limit-the-speed-and-the-hours."""
+
     policy_from: str | None = None  # in a later job's folder: the node file of the hospital's kit
     scans: Scans | None = None
     """Where a hospital's studies are. See docs/how-to/scans.md."""
@@ -117,6 +122,8 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         check_names("admitted", self.admitted)
         check_members("members", self.members)
+        if self.limits and role_of(self.name) != "hospital":
+            raise ValueError("`[limits]` is only for a hospital. Remove it.")
         if self.proxy is not None and not _PROXY.fullmatch(self.proxy):
             raise ValueError(
                 "`proxy` must be http://HOST:PORT or http://NAME:PASSWORD@HOST:PORT. "
@@ -162,8 +169,17 @@ class NodeConfig(Section, frozen=True, kw_only=True):
 
 
 def read_node(path: Path, credentials: Path | None = None) -> NodeConfig:
-    """Reads a node file as it is written, unless it is a stranger's in a hospital's kit."""
-    require_own(path, node := read_toml(path, NodeConfig), credentials)
+    """Reads a node file as it is written, unless it is a stranger's in a hospital's kit.
+
+    A hospital's bad `[limits]` are left out. `own_limits.py` tells of those, and has the last good.
+    """
+    try:
+        node = read_toml(path, NodeConfig)
+    except BadInputError as error:
+        node = read_toml(path, NodeConfig, without="limits")
+        if role_of(node.name) != "hospital" or is_passing(error):
+            raise
+    require_own(path, node, credentials)
     return node
 
 

@@ -82,7 +82,8 @@ def _settings_of(node: "NodeConfig") -> dict[str, str]:
     settings = {key: value for key in _PATHS if (value := getattr(node, key))}
     if node.proxy:  # which may have a password
         settings["proxy"] = hashlib.sha256(node.proxy.encode()).hexdigest()
-    for name, table in ("policy", node.policy or Policy()), ("scans", node.scans):
+    tables = {"policy": node.policy or Policy(), "scans": node.scans, "limits": node.limits}
+    for name, table in tables.items():
         for field in msgspec.structs.fields(table) if table else ():
             if (value := getattr(table, field.name)) != field.default and value != {}:
                 settings[f"{name}.{field.name}"] = value

@@ -7,6 +7,7 @@
 * Steps that keep failing: `refusals.py` says why, and `overruns.py` deals with a short lease.
 * All that leaves: `boundary.py` checks its form, `gate.py` decides whether it may leave, with
   `label_consent.py` and `origins.py`, and `egress.py` records it.
+* `limiting.py` holds it to its hours.
 * What it knows: `state.py`, which `store.py` keeps on disk and `rebuilding.py` computes again.
   `mirror.py` keeps a second copy, also of `job_records.py`, and says what may be pruned.
 * Beside steps: `home.py` fetches news and proposes entries; `snapshots.py`; `scoring.py`.

@@ -104,7 +104,7 @@ async def _read_feed(config: NodeConfig, history: History | None = None) -> list
         return items
 
     with (
-        closing(TlsNetwork(credentials, config.servers, proxy=config.proxy)) as network,
+        closing(TlsNetwork.of(config, credentials)) as network,
         closing(EgressFile(config.egress_path, secret, Waits())) as egress,
     ):
         differing = ""

@@ -511,6 +511,7 @@ class Boundary:
         self._policy = policy
         self.seen: Callable[[], tuple[int, bytes] | None] = lambda: None  # as in `Propose`
         self.does_without = False  # likewise
+        self.until_working: Turn | None = None  # within the hospital's hours
         self._longest_s = usual_lease_s + LONGEST_CONVERSATION_S
         self._longest_unleased_s = self._longest_s + usual_lease_s
         self.lanes = Lanes(
@@ -535,6 +536,8 @@ class Boundary:
         Nothing says how long that should take, so after one that is given up the next gets twice as
         long.
         """
+        if self.until_working:
+            await self.until_working()
         longest_s = self._longest_unleased_s
         try:
             async with (

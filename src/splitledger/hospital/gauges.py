@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -39,7 +39,13 @@ def of_the_site(name: str, run: str, trust: Trust, waits: Waits, is_done: bool) 
     return metrics
 
 
-def add_progress(metrics: Metrics, saved: int, total: int, is_paused: bool) -> None:
+def add_progress(
+    metrics: Metrics, saved: int, total: int, is_paused: bool, back_s: int = 0
+) -> None:
+    if back_s:
+        metrics.gauge(
+            "back_timestamp_seconds", "When its hours begin, if it is outside them", back_s
+        )
     metrics.gauge("job_steps", "This hospital's steps in the job", total)
     metrics.gauge("saved_steps", "Saved steps applied to the weights", saved)
     metrics.gauge("paused", "1 if the operator has paused the run", is_paused)
@@ -54,6 +60,7 @@ class Gauges:
     _latest: MetricsFiles
     _trust: Trust
     _waits: Waits
+    _back_s: Callable[[], int] = int  # when its hours begin, or 0 within them
 
     async def keep_writing(self) -> None:
         """And once more at the end, so that a hospital that is done does not look dead."""
@@ -67,7 +74,9 @@ class Gauges:
     def _exposition(self) -> bytes:
         state, latest, config = self._state, self._latest, self._config
         metrics = of_the_site(config.name, config.run, self._trust, self._waits, state.scored)
-        add_progress(metrics, state.batches.saved, state.batches.total, state.paused)
+        add_progress(
+            metrics, state.batches.saved, state.batches.total, state.paused, self._back_s()
+        )
         for event in ("submitted", "saved", "refused"):
             metrics.counter(
                 "steps", "Steps since the process started", self._told[event], event=event

@@ -26,7 +26,7 @@ from splitledger.errors import ClosedError, FatalError, RetiredError
 from splitledger.hospital.boundary import Boundary, MiscomputedError, NoRoomError, Parcel
 from splitledger.hospital.measuring import Measurement
 from splitledger.hospital.servers import Servers
-from splitledger.protocol.entries import Join, NoScore, Part, Refuse, Score, Waive
+from splitledger.protocol.entries import Join, Limit, Limited, NoScore, Part, Refuse, Score, Waive
 from splitledger.protocol.messages import Follow, News, Stranded
 from splitledger.protocol.models import NonFiniteError
 from splitledger.protocol.ports import DeclinedError, LinkError
@@ -56,6 +56,8 @@ class HomeServer:
 
     def __post_init__(self) -> None:
         self._stranded, self._stranded_until_s = "", -math.inf
+        self.limit: Limit | None = None  # the hospital's, by the last news
+        self.heard_s = -math.inf  # when that came
 
     def missing_machine(self) -> str:
         """What a server has lately said that it waits for, without which no step is saved."""
@@ -90,7 +92,7 @@ class HomeServer:
 
         def pass_on(news: News) -> None:
             nonlocal has_heard
-            has_heard = True
+            has_heard, self.limit, self.heard_s = True, news.limit, now_s()
             if news.goes_on:  # which a server that is stranded does not say
                 self._stranded = ""
             hear(news)
@@ -201,7 +203,7 @@ class HomeServer:
                 self._servers.leave_home()
                 await asyncio.sleep(ANSWER_S)
 
-    async def offer(self, entry: Join | Waive) -> None:
+    async def offer(self, entry: Join | Waive | Limited) -> None:
         """Returns once a server has taken it, whether or not it counts."""
         what = "the ledger to accept an entry"
         await self.insist(what, lambda server: self._boundary.propose(server, entry))

@@ -14,12 +14,14 @@ import functools
 import itertools
 import logging
 import random
+import time
 from collections.abc import Callable, Coroutine, Iterable
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from splitledger.concurrency import Signal, Waits, both, now_s, race
 from splitledger.config.job import Job
+from splitledger.config.limits import Limits
 from splitledger.config.policy import Policy
 from splitledger.config.timing import ANSWER_S, FOLLOW_APART_S, NO_NEWS_S
 from splitledger.errors import (
@@ -37,6 +39,7 @@ from splitledger.hospital.computing import Computing
 from splitledger.hospital.grants import Grants
 from splitledger.hospital.history import History
 from splitledger.hospital.home import HomeServer, LostVersionError, PrunedError
+from splitledger.hospital.limiting import Limiting
 from splitledger.hospital.measuring import Measurement
 from splitledger.hospital.mirror import Mirror
 from splitledger.hospital.overruns import Overruns
@@ -131,7 +134,9 @@ class HospitalPorts:
     is_served: bool = False  # as the running job's hospital
     in_flight: int | None = None  # if it is to keep fewer steps open than the job allows
     checks_log: bool = False  # if it has finished, as the servers may have been restored since
-    note_resting: Callable[[], None] = lambda: None  # it would submit a step, but for a pause
+    note_resting: Callable[[], None] = lambda: None  # only a pause or its hours hold it back
+    limits: Callable[[], Limits] | None = None  # as its node file has them now
+    time_s: Callable[[], float] = time.time  # of day, which only its hours go by
 
 
 class Hospital:
@@ -173,7 +178,6 @@ class Hospital:
         boundary.seen = lambda: (state.position, state.chain_hash)
         boundary.does_without = job.disks.prune_unmirrored and not ports.mirror
         self._home = home = HomeServer(boundary, servers, changed, waits, ports.is_served)
-        waits.cause = home.missing_machine
         in_flight = ports.in_flight or job.in_flight_of(name)
         self._places = places = Places(in_flight)
         self._gauge = gauge = LeaseGauge(job.lease_s)
@@ -207,6 +211,12 @@ class Hospital:
         self._mirror = Mirror(
             name, run, job, *disks, store, home, changed, waits, ports.job_records
         )
+        own_limits = ports.limits or Limits, ports.time_s
+        self.limiting = limiting = Limiting(
+            name, *own_limits, store, home, self._vouched_follow, changed, self._note_speed
+        )
+        boundary.until_working = limiting.until_working
+        waits.cause = lambda: limiting.awaited() or home.missing_machine()
         self._scorer = Scorer(
             name,
             job,
@@ -228,7 +238,10 @@ class Hospital:
         await self._resume()
         if self._keeps_starts:
             await keep_start(self.state, self._ports.records)
-        await race(self._train_or_report(), self._history.keep_writing(), self._mirror.run())
+        beside = [self.limiting.run()] if self._ports.limits else []
+        await race(
+            self._train_or_report(), self._history.keep_writing(), self._mirror.run(), *beside
+        )
         await self._mirror.finish()
         await self._mirror.waive_the_rest(self._join_again)
         self._require_every_part("This hospital has finished, but")
@@ -250,7 +263,8 @@ class Hospital:
             await self._checkpoint()
 
         await self._resume()
-        await race(catch_up(), self._history.keep_writing(), self._mirror.run())
+        beside = [self.limiting.keep_looking()] if self._ports.limits else []
+        await race(catch_up(), self._history.keep_writing(), self._mirror.run(), *beside)
         await self._mirror.finish()
         self._require_every_part("This hospital")
 
@@ -296,7 +310,7 @@ class Hospital:
         if self.state.scored:
             if self._ports.checks_log:
                 with contextlib.suppress(ClosedError):
-                    await self._home.news(self._history.vouched(self.state.follow))
+                    await self._home.news(self._vouched_follow())
             return
         async with self._tasks, self._rebuilder:
             await race(
@@ -446,17 +460,19 @@ class Hospital:
             next_may_ask = attempt.next_may_ask
 
     async def _tell_of_a_pause(self) -> None:
-        await self._changed.until(lambda: self.state.paused)
+        await self._changed.until(lambda: self.state.paused or self.limiting.is_resting)
         self._ports.note_resting()
         await asyncio.Event().wait()
 
     def _is_training(self) -> bool:
-        is_held = self.state.paused or self._scorer.is_far_behind
-        return self._is_caught_up and self.state.batches.left > 0 and not is_held
+        return self._is_caught_up and self.state.batches.left > 0 and not self._is_held()
+
+    def _is_held(self) -> bool:
+        return self.state.paused or self._scorer.is_far_behind or self.limiting.is_resting
 
     def _may_submit(self) -> bool:
         most = min(self._places.most_steps, self.state.batches.left)
-        return len(self._open) < most and not (self.state.paused or self._scorer.is_far_behind)
+        return len(self._open) < most and not self._is_held()
 
     def _next_batch(self) -> int:
         batches = self.state.batches
@@ -480,13 +496,21 @@ class Hospital:
             log.info("the run has been %s", "paused" if paused else "resumed")
         self.state.paused = paused
 
+    def _note_speed(self, bytes_s: float) -> None:
+        """Under a lower limit, the leases that it has measured would run out, and double slowly."""
+        step_bytes = self._job.batch_size * self._model.cut.both_ways_bytes
+        self._gauge.note_limit(self._job.in_flight * step_bytes / bytes_s)
+
     # Hearing what was decided.
+
+    def _vouched_follow(self) -> Follow:
+        return self._history.vouched(self.state.follow)
 
     async def _follow(self) -> None:
         while True:
             asked_s = now_s()
             await self._history.sync()
-            told = self._home.stay_for_news(self._history.vouched(self.state.follow))
+            told = self._home.stay_for_news(self._vouched_follow())
             async with contextlib.aclosing(told):
                 async for news in told:
                     if not await self._take_in(news):
@@ -698,7 +722,7 @@ class Hospital:
         async def keep_asking() -> T:
             while True:
                 await asyncio.sleep(NO_NEWS_S)
-                await self._home.news(self._history.vouched(self.state.follow))
+                await self._home.news(self._vouched_follow())
 
         return await race(wait, keep_asking())
 

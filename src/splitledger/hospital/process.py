@@ -13,7 +13,9 @@ import msgspec
 from splitledger.allocator import give_back_freed_memory
 from splitledger.concurrency import Waits, race
 from splitledger.config.job import Job
+from splitledger.config.limits import Limits
 from splitledger.config.node import NodeConfig
+from splitledger.config.own_limits import own_limits
 from splitledger.config.policy import Policy, why_unprotected
 from splitledger.crashes import check_in_child
 from splitledger.data import sides
@@ -120,6 +122,9 @@ async def _take_part(
     secret, voucher = credentials.secret(), credentials.voucher(config.run)
     key_records(credentials)
     _close_to_others(state)
+    limits = own_limits(config, credentials.enrolment)
+    if limits() != Limits():
+        log.info("its site's limits: %s", limits())
     is_served = turn is not None
     if (has_ended or is_served) and (trained := as_trained(job, credentials.folder)) != job:
         log.warning("this job keeps the `scans.window` that it began with, and not the node file's")
@@ -235,7 +240,7 @@ async def _take_part(
             ports = replace(ports, note_joined=credentials.note_joined, turn=turn or 0)
             ports = replace(ports, is_served=turn is not None and not has_ended)
             ports = replace(ports, job_records=JobRecordFiles(credentials.folder))
-            ports = replace(ports, require_consent=require_consent)
+            ports = replace(ports, require_consent=require_consent, limits=limits)
             ports = replace(ports, in_flight=in_flight, checks_log=checks_log)
             ports = replace(ports, note_resting=lambda: tell_parent(Flag.RESTING))
             ports = replace(ports, take_drop=take_drop if is_dropping else None)
@@ -277,6 +282,7 @@ async def _take_part(
                     metrics,
                     network.trust,
                     waits,
+                    lambda: hospital.limiting.limit.back_s,
                 )
                 work.append(gauges.keep_writing())
             await race(*work)
@@ -328,7 +334,7 @@ def links_of(
     config: NodeConfig, credentials: Credentials, servers: dict[str, str]
 ) -> Iterator[TlsNetwork]:
     """Adds those that it learns of to the `servers`, as the first ones may all leave the job."""
-    with closing(TlsNetwork(credentials, servers, proxy=config.proxy)) as network:
+    with closing(TlsNetwork.of(config, credentials, servers)) as network:
         try:
             yield network
         finally:

@@ -67,7 +67,7 @@ class Contacts(contextlib.ExitStack):
         super().__init__()
         config, own = copy.config, copy.credentials
         own.require_valid(config.name)
-        self.network = network or TlsNetwork(own, config.servers, proxy=config.proxy, job=QUEUE)
+        self.network = network or TlsNetwork.of(config, own, job=QUEUE)
         self.callback(self.network.close)
         self.network.learn(copy.servers)
         self.saved: dict[str, int] = {}  # the most steps that any server has told of, by run

@@ -274,7 +274,7 @@ async def inherit_trunk(copy: QueueReplica, start: Inheritance, heir: Credential
 
 async def fetch_trunk(config: NodeConfig, start: Inheritance) -> bytes | None:
     credentials = Credentials(Path(config.credentials))
-    with contextlib.closing(TlsNetwork(credentials, config.servers, proxy=config.proxy)) as network:
+    with contextlib.closing(TlsNetwork.of(config, credentials)) as network:
         for server in filter(config.name.__ne__, network.servers):
             with contextlib.suppress(LinkError, MemoryError):  # a liar may announce any size
                 async with network.dial(server) as channel:

@@ -81,10 +81,10 @@ def _count_servers(copy: QueueReplica) -> int:
 
 def _check_fit(copy: QueueReplica, path: Path, job: Job) -> None:
     enrolled = copy.config.own_job().hospitals
-    if job.event or job.pace or job.zones:
+    if job.event or job.pace or job.limits or job.zones:
         raise BadInputError(
-            f"{path}: `event`, `pace` and `zones` work only with `splitledger run`, on one "
-            "machine. Remove them."
+            f"{path}: `event`, `pace`, `limits` and `zones` work only with `splitledger run`, on "
+            "one machine. Remove them."
         )
     if strangers := [site for site in job.hospitals if site not in enrolled]:
         raise BadInputError(

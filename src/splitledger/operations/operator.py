@@ -44,7 +44,7 @@ class Operator:
     def __init__(self, config: NodeConfig, job: str | None = None) -> None:
         credentials = Credentials(Path(config.credentials))
         credentials.require_valid(config.name)
-        self.network = TlsNetwork(credentials, config.servers, proxy=config.proxy, job=job)
+        self.network = TlsNetwork.of(config, credentials, job=job)
         self.run, self.zones = config.run, config.zones
         self.nonces: set[bytes] = set()  # of the running nodes, as `revoke` has last heard
         self._marking = asyncio.Lock()

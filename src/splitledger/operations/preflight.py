@@ -22,12 +22,14 @@ import psutil
 from msgspec.structs import replace
 
 from splitledger import extras
+from splitledger.config.files import read_toml
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
+from splitledger.config.limits import Limits
 from splitledger.config.node import NodeConfig, role_of, split_address
 from splitledger.config.policy import Policy, why_unprotected
 from splitledger.errors import BadInputError, FatalError
-from splitledger.hospital.gate import Gate, accepts_pruning
+from splitledger.hospital.gate import Gate, accepts_pruning, kit_of
 from splitledger.hospital.label_consent import label_refusal, require_whole_protection
 from splitledger.identity.credentials import RENEW, Credentials
 from splitledger.learning.network.user_code import code_digest
@@ -110,6 +112,7 @@ class _Machine:
             "disk": _Check(self._disk, nodes),
             "mirror": _Check(self._mirror, hospital),
             "policy": _Check(self._policy, hospital),
+            "limits": _Check(self._limits, hospital),
             "labels": _Check(self._labels, hospital),
             "data": _Check(self._data, hospital, ("policy",)),
             "network": _Check(self._network, computing, ("policy",)),
@@ -235,6 +238,14 @@ class _Machine:
         if doubt := (self._config.policy or Policy()).doubt_about_scores(self._job):
             raise DoubtError(f"{words}. {doubt}")
         return words
+
+    def _limits(self) -> str:
+        """Here the file is read as it is, although a running hospital keeps its last good one."""
+        path = kit_of(self._config).read_from
+        limits = (read_toml(Path(path), NodeConfig) if path else self._config).limits or Limits()
+        if (back_s := limits.back_at_s(time.time())) is None:
+            return f"works {limits}"
+        return f"works {limits}. Its next hours begin on {limits.spelt(back_s)}"
 
     def _labels(self) -> str:
         if refusal := label_refusal(self._job, self._config):

@@ -56,7 +56,7 @@ async def probe(config: NodeConfig) -> Probed:
     is_member = role_of(config.name) == "ledger"
     members = {name: at.peer if is_member else at.client for name, at in config.members.items()}
     with contextlib.ExitStack() as stack:
-        network, egress = TlsNetwork(credentials, config.servers, proxy=config.proxy), None
+        network, egress = TlsNetwork.of(config, credentials), None
         stack.callback(network.close)
         if role_of(config.name) == "hospital":
             egress = EgressFile(config.checks_egress_path, credentials.secret(), Waits())

@@ -166,7 +166,7 @@ def write_node_file(folder: RunFolder, config: NodeConfig, job: Job, is_trial: b
         # `run` finds its nodes' things by the folder's layout, so there they cannot be moved.
         kept = ("policy", "proxy", "own_mark", *(() if folder.is_on_one_machine else _PLACES))
         config = replace(config, **{key: getattr(written, key) for key in kept})
-        config = replace(config, scans=written.scans or config.scans)
+        config = replace(config, scans=written.scans or config.scans, limits=written.limits)
     elif is_trial and role_of(config.name) == "hospital":
         code, is_common = code_digest(job.network), job.has_known_bottom
         policy = Policy(model_code=(code,), allow_common_start=is_common)

@@ -5,7 +5,7 @@ Only the rules in `state.py` change an account.
 
 import msgspec
 
-from splitledger.protocol.entries import Evaluation, Save, SaveGroup, Score
+from splitledger.protocol.entries import Evaluation, Limit, Save, SaveGroup, Score
 from splitledger.protocol.rounds import checkpoint_of
 
 # A hospital counts its own studies. The job's figure sets the learning rates, and the count sets
@@ -82,6 +82,7 @@ class Account(msgspec.Struct):
     withdrawn_at: int = 0  # the length of its feed when it last took its waivers back
     attested: int = 0  # the last incarnation that has had an `Attest`
     group: PreparedGroup | None = None  # that begins with its oldest undecided step
+    limit: Limit = Limit()  # as it has last stated it
 
     @property
     def studies(self) -> int:

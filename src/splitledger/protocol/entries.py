@@ -11,6 +11,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from splitledger.config.job import difference
+from splitledger.config.limits import LONGEST_REST_S
 from splitledger.config.names import MOST_STUDIES
 from splitledger.config.node import Address
 from splitledger.config.zones import Zones
@@ -373,6 +374,29 @@ class Waive(Tagged, frozen=True):
         return not self.incarnation
 
 
+class Limit(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """What a hospital tells of its own `[limits]`: see `limits.py`."""
+
+    number: Number = 0  # of the times that it has told of them, this one included
+    kbit_s: Number = 0  # or 0 for any speed
+    rest_s: Annotated[int, msgspec.Meta(ge=0, le=LONGEST_REST_S)] = (
+        0  # until its next hours, if any
+    )
+    back_minute: Number = 0  # when those begin by its own clock, in minutes of Unix time
+
+    @property
+    def back_s(self) -> int:
+        return 60 * self.back_minute
+
+
+class Limited(Tagged, frozen=True):
+    """A hospital's speed has changed, or its hours have ended or begun. No fact follows."""
+
+    hospital: str
+    limit: Limit
+    signature: Signature = UNSIGNED
+
+
 class Attest(Tagged, frozen=True):
     """The hospital that asks for this incarnation waives nothing for a mirror on its state disk.
 
@@ -500,7 +524,18 @@ Order = (
     | PruneAround
 )
 # What a hospital may propose, of itself.
-Proposal = Join | Refuse | Part | SettledPart | DescribedPart | Score | NoScore | Evaluation | Waive
+Proposal = (
+    Join
+    | Refuse
+    | Part
+    | SettledPart
+    | DescribedPart
+    | Score
+    | NoScore
+    | Evaluation
+    | Waive
+    | Limited
+)
 Entry = (
     Begin
     | Join
@@ -519,6 +554,7 @@ Entry = (
     | NoScore
     | Evaluation
     | Waive
+    | Limited
     | Enlist
     | Leave
     | Zoned

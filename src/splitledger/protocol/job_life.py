@@ -11,13 +11,13 @@ has seen, or that is cut off, costs only time.
 A job *fails* only when it cannot go on: most of its servers keep stopping with an error, or all the
 sites that still have work do. That destroys nothing.
 
-A job *gives way* if only absent sites could advance it and another job is ready, if it lacks memory
-beside the other open jobs, or if it keeps the ledger from being trimmed.
+A job *gives way* if only absent or resting sites could advance it and another job is ready, if it
+lacks memory beside the other open jobs, or if it keeps the ledger from being trimmed.
 """
 
 import dataclasses
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -25,6 +25,7 @@ from msgspec.structs import replace
 from splitledger.config.timing import AWAY_S, QUEUE_HOLD_S, SCORING_S, STOPPING_S, STUCK_S
 from splitledger.protocol.alliance import Alliance
 from splitledger.protocol.entries import Add, Order, Retire, Stop, StopWaiting
+from splitledger.protocol.limits import rests_of
 from splitledger.protocol.messages import Status
 from splitledger.protocol.notices import MOST_WORDS, Close, Finished, Grown, Retirements, Statement
 from splitledger.protocol.queue import CANCELLED, NO_SITE, Queued
@@ -122,6 +123,8 @@ class _Case:
         self._has_advanced = bool(look.status and look.status.saved != memory.saved)
         self._stopping_s = look.job.job.lengthened(STOPPING_S)
         self._is_hurried = self._is_cancelled_for(2)  # so it waits for no more scores
+        self._resting_scorers: list[str] = []
+        self._wait_out_rests()
 
     def _note(self, status: Status | None) -> None:
         known = filter(None, (status, self.furthest))
@@ -134,6 +137,19 @@ class _Case:
 
     def _has_held(self, what: str, for_s: float) -> bool:
         return self._look.now_s - self.since_s.setdefault(what, self._look.now_s) >= for_s
+
+    def _wait_out_rests(self) -> None:
+        """A finished job's waits for scores begin only when the sites that owe those are back."""
+        if not (self._status and self._status.finished):
+            return
+        rests = rests_of(self._status.limits, self._scoring(self._status))
+        now_s, back_s = self._look.now_s, []
+        for site, limit in rests.items():
+            back_s.append(self.since_s.setdefault((site, limit.number), now_s) + limit.rest_s)
+        if now_s < max(back_s, default=-math.inf):
+            self._resting_scorers = [*rests]
+            for wait in "finished", "scored", "judged":
+                self.since_s.pop(wait, None)
 
     def _is_cancelled_for(self, phases: int) -> bool:
         """A cancelled job gets one each for its final snapshot, its scores and its end."""
@@ -292,6 +308,9 @@ class _Case:
             return False
         # They evaluate the best epoch only now.
         is_overdue = self._is_hurried or self._has_waited_for_scores()
+        if self._resting_scorers and not is_overdue:
+            sites = ", ".join(self._resting_scorers)
+            self.words = f"the hours of {sites} to begin, for the scores of job {name}"
         if not status.settled or (self._scoring(status) and not is_overdue):
             return False
         statuses = {server: of for server, of in self._survey().items() if server in roster.places}
@@ -334,7 +353,8 @@ class _Case:
     def _absent_sites(self) -> list[str]:
         """Returns the sites that the job needs, if all are absent and it holds up another job.
 
-        A site that reads its scans or rebuilds its weights is not absent, as its `serve` calls.
+        A site that reads its scans or rebuilds its weights is not absent, as its `serve` calls. One
+        that rests counts as absent, but the job keeps its turn if the other job's sites rest too.
         """
         look, job, status = self._look, self._job, self._look.working
         was_stopped = look.now_s - self._memory.looked_s > QUEUE_HOLD_S  # and so took no calls
@@ -345,15 +365,25 @@ class _Case:
         # two jobs which both lack a site do not keep displacing each other.
         servers = len(look.addresses.keys() - look.queue.gone)
         patience_s = AWAY_S * 2**self._memory.earlier_turns + QUEUE_HOLD_S * servers
-        # A job that retires its absent sites ends by itself, but only if it keeps its turn.
-        if not self._has_held("stalled", max(patience_s, 2 * (job.job.retire_after_s or 0))):
+        if not self._has_held("stalled", patience_s):
             return []
         needed = self._yet_to_judge(status) if status.finished else self._awaited()
-        sound = (site for site in needed if not job.site_is(site, "failing"))
+        needed, resting = needed or self._resting_scorers, rests_of(status.limits, status.limits)
+        # A job that retires its absent sites ends by itself, but only if it keeps its turn.
+        retiring_s = 2 * (job.job.retire_after_s or 0) if resting.keys().isdisjoint(needed) else 0
+        if not self._has_held("stalled", retiring_s):
+            return []
+        sound = (site for site in needed if not (job.site_is(site, "failing") or site in resting))
         if any(look.called_s.get(site, -math.inf) > look.now_s - patience_s for site in sound):
             return []
         is_full = status.most_jobs <= len(look.queue.open)
-        return needed if any(is_full or job.excludes(other) for other in look.in_line) else []
+        able = (other for other in look.in_line if _has_a_site_beside(other, resting))
+        return needed if any(is_full or job.excludes(other) for other in able) else []
+
+
+def _has_a_site_beside(job: Queued, resting: Container[str]) -> bool:
+    sites = [site for site in job.job.hospitals if not job.stays_away(site)]
+    return not sites or any(site not in resting for site in sites)
 
 
 def _unretired(status: Status) -> list[str]:

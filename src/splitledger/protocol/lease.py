@@ -55,6 +55,11 @@ class LeaseGauge:
     def note_saved(self, took_s: float) -> None:
         self._needed_s.append(lease_for(took_s))
 
+    def note_limit(self, link_s: float) -> None:
+        """The hospital has another limit, at which its steps in flight take so long on the link."""
+        if link_s:
+            self._needed_s.append(max(self.lease_s, 2 * link_s))
+
     def note_overrun(self, lease_s: float) -> None:
         self._needed_s.append(2 * lease_s)
 

@@ -30,6 +30,7 @@ from splitledger.protocol.entries import (
     Begin,
     Evaluation,
     Fact,
+    Limit,
     Order,
     Proposal,
     Save,
@@ -234,6 +235,7 @@ class News(Tagged, frozen=True):
     unable: list[str] = []  # the servers that will not finish the steps that they have in good time
     homes: list[str] = []  # the servers at which this hospital is to run its steps: see `homes.py`
     is_settling: bool = False  # the final snapshot is marked, and still lacks somebody's part
+    limit: Limit = Limit()  # this hospital's, as the log has it by now
 
 
 class AskSnapshots(Tagged, frozen=True):
@@ -275,7 +277,7 @@ class Absence(msgspec.Struct, frozen=True, array_like=True, order=True):
     """Of a hospital: see `trunk/coordination/attendance.py`."""
 
     for_s: float  # in which it would have been seen
-    progress: int  # its joins and saved steps so far. If the log has more, it has been back.
+    progress: int  # its joins, saved steps and limits so far. If the log has more, it was back.
 
 
 Absences = dict[str, Absence]
@@ -707,6 +709,7 @@ class Status(Tagged, frozen=True, kw_only=True):
     ends: dict[str, int | None] = {}  # of all logs by its queue. None for one in the ledger.
     spared: list[int] = []  # as in `State`
     doubted_mirrors: list[str] = []  # likewise
+    limits: dict[str, Limit] = {}  # of the hospitals that have ever stated one, and are not retired
 
     def unmirrored(self, number: int) -> list[str]:
         """Returns the hospitals that could not rebuild a lost disk after pruning to a snapshot."""

@@ -5,6 +5,7 @@ from splitledger.protocol.entries import (
     Add,
     Evaluation,
     Join,
+    Limited,
     NoScore,
     Order,
     Part,
@@ -73,7 +74,7 @@ def may_propose(name: str, entry: Proposal | Order, is_own_serve: bool = False) 
     by the server's certificate, which could also write them to the ledger.
     """
     match entry:
-        case Join() | Score() | NoScore() | Evaluation() | Waive():
+        case Join() | Score() | NoScore() | Evaluation() | Waive() | Limited():
             return name == entry.hospital
         case Refuse():
             return name == entry.step.id.hospital

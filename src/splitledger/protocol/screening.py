@@ -7,6 +7,7 @@ lands. It may let through an entry that then counts for nothing, but never stops
 from splitledger.protocol.entries import (
     Evaluation,
     Join,
+    Limited,
     NoScore,
     Order,
     Part,
@@ -48,6 +49,8 @@ def could_count(state: State, hospital: str, entry: Proposal | Order) -> bool:
                 is_news |= account.mirrored is None or account.mirrored < mirrored
             is_news |= account.does_without != (entry.snapshots is None)
             is_news &= entry.incarnation == account.incarnation
+        case Limited():
+            is_news = entry.limit.number == account.limit.number + 1
         case _:
             return False
     return is_news and hospital not in state.retired and is_signed_by(key, entry)

@@ -55,6 +55,8 @@ from splitledger.protocol.entries import (
     Join,
     Joined,
     Leave,
+    Limit,
+    Limited,
     Mark,
     Marked,
     NoScore,
@@ -203,6 +205,8 @@ class State(msgspec.Struct, dict=True):
                 return self._record_evaluation(entry)
             case Waive():
                 return self._waive(entry)
+            case Limited():
+                return self._take_limit(entry)
             case Retire():
                 return self._retire(entry.node)
             case Admit():
@@ -774,6 +778,21 @@ class State(msgspec.Struct, dict=True):
         if account and is_known and self.is_from(evaluation.hospital, evaluation):
             account.evaluation = evaluation
         return []
+
+    def _take_limit(self, entry: Limited) -> list[Fact]:
+        account = self._active(entry.hospital)
+        is_next = account and entry.limit.number == account.limit.number + 1
+        if account and is_next and self.is_from(entry.hospital, entry):
+            account.limit = entry.limit
+        return []
+
+    def limit_of(self, hospital: str) -> Limit:
+        return account.limit if (account := self._active(hospital)) else Limit()
+
+    @property
+    def limits(self) -> dict[str, Limit]:
+        stated = (name for name, of in self.accounts.items() if of.limit.number)
+        return {name: self.accounts[name].limit for name in stated if name not in self.retired}
 
     def evaluations_of(self, snapshot: int) -> list[Evaluation]:
         latest = (account.evaluation for account in self.accounts.values())

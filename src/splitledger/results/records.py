@@ -144,7 +144,7 @@ def is_in_the_log(config: NodeConfig) -> bool | None:
 async def _ask_for_joins(config: NodeConfig) -> list[bool]:
     credentials, policy = Credentials(Path(config.credentials)), config.policy or Policy()
     with (
-        contextlib.closing(TlsNetwork(credentials, config.servers, proxy=config.proxy)) as network,
+        contextlib.closing(TlsNetwork.of(config, credentials)) as network,
         contextlib.closing(
             EgressFile(config.checks_egress_path, credentials.secret(), Waits())
         ) as egress,

@@ -89,7 +89,7 @@ class OverTheWire:
         credentials, self._gate = Credentials(Path(config.credentials)), Gate(config, job)
         credentials.require_valid(config.name)
         self._egress = EgressFile(config.checks_egress_path, credentials.secret(), Waits())
-        self._links = links = TlsNetwork(credentials, config.servers, proxy=config.proxy)
+        self._links = links = TlsNetwork.of(config, credentials)
         egress, policy = self._gate.guarding(self._egress, Waits()), self._gate.policy
         self._boundary = Boundary(config.name, links, egress, cut, job.usual_lease_s, policy)
         self._hospital, self._state = config.name, Path(config.state)

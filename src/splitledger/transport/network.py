@@ -21,7 +21,9 @@ from collections.abc import AsyncIterator, Callable, Mapping
 
 from splitledger.concurrency import every, first_cause, now_s
 from splitledger.config.job import MEMBERS
-from splitledger.config.node import role_of
+from splitledger.config.limits import Limits
+from splitledger.config.node import NodeConfig, role_of
+from splitledger.config.own_limits import own_limits
 from splitledger.config.timing import (
     CORE_REVOCATIONS_EVERY_S,
     LINGER_S,
@@ -60,6 +62,7 @@ from splitledger.protocol.ports import (
 from splitledger.protocol.release import RELEASE, job_in, label_of
 from splitledger.protocol.sightings import Sightings
 from splitledger.transport import session
+from splitledger.transport.allowance import Allowance
 from splitledger.transport.bypass import Bypass
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.crowding import Crowding, close_idle
@@ -77,6 +80,7 @@ from splitledger.transport.routes import (
 from splitledger.transport.tls import Tls
 from splitledger.transport.trust import Trust, handshake_failure
 from splitledger.transport.tunnels import Tunnels
+from splitledger.transport.valve import Valve
 
 log = logging.getLogger(__name__)
 
@@ -107,13 +111,15 @@ class TlsNetwork:
         job: str | None = None,
         takes_orders: bool = False,
         trust: Trust | None = None,
+        own_limits: Callable[[], Limits] = Limits,
     ) -> None:
         job = credentials.job if job is None else job
         self._credentials, self._label = credentials, label_of(job)
         self._tls = Tls(credentials, is_server=False, label=self._label)
         self._servers = dict(servers)
         self._listen = listen
-        self._routes, self._tunnels = Routes(proxy), Tunnels()
+        self._valve = Valve(own_limits, Allowance(credentials.enrolment / "allowance"))
+        self._routes, self._tunnels = Routes(proxy, self._valve.prepare), Tunnels()
         self.bypass: Bypass | None = None  # only in a trunk server's `serve`
         self._limits, self._link = ConnectionLimits(), Link()
         self.trust = trust or Trust(credentials)
@@ -125,6 +131,20 @@ class TlsNetwork:
         self._crowding = Crowding(self._idle, self._routes.connect) if proxy else None
         self._takes_orders = takes_orders
         self._swapping, self._swapped_s = asyncio.Lock(), -math.inf
+
+    @classmethod
+    def of(
+        cls,
+        config: NodeConfig,
+        credentials: Credentials,
+        servers: dict[str, str] | None = None,
+        job: str | None = None,
+    ) -> "TlsNetwork":
+        """Returns one that only dials, through the node's proxy and within a hospital's limit."""
+        is_hospital = role_of(config.name) == "hospital"
+        limits = own_limits(config, credentials.enrolment) if is_hospital else Limits
+        servers = config.servers if servers is None else servers
+        return cls(credentials, servers, proxy=config.proxy, job=job, own_limits=limits)
 
     @property
     def servers(self) -> list[str]:
@@ -148,6 +168,7 @@ class TlsNetwork:
     async def dial(self, peer: str, purpose: str = "") -> AsyncIterator[TlsChannel]:
         if peer not in self._servers:
             raise LinkError(f"no address is known for {peer}")
+        self._valve.look()
         reused = self._reuse(peer, purpose)
         channel, way = (reused, purpose) if reused else await self._connect_somehow(peer, purpose)
         try:
@@ -287,8 +308,10 @@ class TlsNetwork:
             tunnels = self.bypass.tunnels if self.bypass else self._tunnels
             return await tunnels.connect(purpose, peer)
         if self._crowding:
-            return await self._crowding.connect(self._servers[peer], is_lane=bool(purpose))
-        return await self._routes.connect(self._servers[peer])
+            plain = await self._crowding.connect(self._servers[peer], is_lane=bool(purpose))
+        else:
+            plain = await self._routes.connect(self._servers[peer])
+        return self._valve.fitted_to(plain)
 
     async def _greet(self, channel: TlsChannel, peer: str) -> None:
         try:

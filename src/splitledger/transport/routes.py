@@ -12,6 +12,7 @@ import ipaddress
 import re
 import secrets
 import socket
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import unquote, urlsplit
 
@@ -53,7 +54,10 @@ class Names:
 
 
 class Routes:
-    def __init__(self, proxy: str | None) -> None:
+    def __init__(
+        self, proxy: str | None, prepare: Callable[[socket.socket], None] = lambda plain: None
+    ) -> None:
+        self._prepare = prepare  # each socket, before it connects
         self._proxy = urlsplit(proxy) if proxy else None
         self._names = Names()
 
@@ -73,7 +77,7 @@ class Routes:
     def ends_here(self, plain: socket.socket) -> bool:
         """Whether this connection's peer is on this machine. Beyond a proxy, that is not known."""
         with contextlib.suppress(OSError):  # it has been reset, as its first use will show
-            return self._proxy is None and is_local(plain)
+            return (self._proxy is None or plain.family == socket.AF_UNIX) and is_local(plain)
         return False
 
     async def _connect(self, host: str, port: int) -> socket.socket:
@@ -82,6 +86,7 @@ class Routes:
         with contextlib.ExitStack() as unless_connected:
             try:
                 plain = unless_connected.enter_context(without_delay(socket.socket()))
+                self._prepare(plain)
                 async with asyncio.timeout(timing().silence_s):
                     await asyncio.get_running_loop().sock_connect(plain, (number, port))
             except (OSError, OverflowError) as error:

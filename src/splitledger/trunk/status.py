@@ -109,6 +109,7 @@ class Inspection:
             pruned=state.pruned,
             spared=state.spared,
             doubted_mirrors=state.doubted_mirrors(),
+            limits=state.limits,
             may_mark=state.may_mark,
             mirrored_by_hospital=state.mirrored_by_hospital(),
             doing_without=[name for name, each in state.accounts.items() if each.does_without],

@@ -41,7 +41,7 @@ class Feed(contextlib.ExitStack):
         self._job = job.counting({config.name: model.training_count})
         self.run = self.enter_context(asyncio.Runner()).run
         egress = EgressFile(config.checks_egress_path, self.secret, Waits())
-        self.network = network = TlsNetwork(credentials, config.servers, proxy=config.proxy)
+        self.network = network = TlsNetwork.of(config, credentials)
         self.callback(egress.close)
         self.callback(network.close)
         guarded, policy = self._gate.guarding(egress, Waits()), self._gate.policy

@@ -45,7 +45,7 @@ class TrunkServers(contextlib.ExitStack):
         self._job, self._run = config.own_job(), config.run
         credentials = Credentials(Path(config.credentials))
         self._loop = self.enter_context(asyncio.Runner())
-        self._network = TlsNetwork(credentials, config.servers, proxy=config.proxy)
+        self._network = TlsNetwork.of(config, credentials)
         self.callback(self._network.close)
         # `read_log` fills these.
         self.statuses: dict[str, Status] = {}  # of the servers that answer

@@ -2,6 +2,7 @@
 
 import collections
 import json
+import time
 from collections.abc import Iterable, Iterator
 
 import msgspec
@@ -14,6 +15,8 @@ from splitledger.console.certificates import certificate_warnings
 from splitledger.hospital.traffic import SentBytes, in_words
 from splitledger.monitoring.escaping import one_line
 from splitledger.process import waiting_for
+from splitledger.protocol.entries import Limit
+from splitledger.protocol.limits import describe_rest
 from splitledger.protocol.messages import RaftRole, Status
 from splitledger.protocol.retries import doubt_about_survey
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, checkpoint_of
@@ -49,7 +52,9 @@ def describe(
         retired = ", retired" if name in newest.retired else ""
         mean = newest.score_by_hospital.get(name)  # rounded once, which must be enough
         score = "" if mean is None else f", held-out {newest.metric} {mean:g}"
-        yield f"{name}: saved {saved:,} of {newest.steps_by_hospital[name]:,} steps{score}{retired}"
+        steps = f"saved {saved:,} of {newest.steps_by_hospital[name]:,} steps"
+        limit = Limit() if newest.closed else newest.limits.get(name, Limit())
+        yield f"{name}: {steps}{score}{retired}{_describe_limit(limit, newest.finished)}"
     for name in newest.saved_by_hospital:  # only a hospital's own machine has its record
         if sent := SentBytes(folder.egress(name)).by_purpose():
             yield f"{name} has sent {in_words(sent)}"
@@ -98,6 +103,12 @@ def describe(
     yield from describe_releases(present, filter(None, statuses.values()))
     yield from describe_waits(folder, job.nodes, filter(None, statuses.values()))
     yield from certificate_warnings(folder)
+
+
+def _describe_limit(limit: Limit, is_finished: bool) -> str:
+    speed = f", limited to {limit.kbit_s / 1000:g} Mbit/s" if limit.kbit_s else ""
+    is_told = limit.rest_s and not (is_finished and limit.back_s < time.time())
+    return speed + (f", {describe_rest(limit, time.time())}" if is_told else "")
 
 
 def _describe_sharing(status: Status) -> Iterator[str]:

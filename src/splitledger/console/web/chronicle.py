@@ -29,6 +29,7 @@ from splitledger.protocol.entries import (
     Zoned,
     decode_entry,
 )
+from splitledger.protocol.limits import is_resting
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import Surroundings, Vitals
 from splitledger.protocol.state import State
@@ -103,6 +104,8 @@ class Activity(msgspec.Struct):
     reason: Reason | None = None  # of the last refusal, if no step has been saved since
     lately: list[Reason | None] = []  # its last outcomes, with None for a saved step
     pace: Pace = msgspec.field(default_factory=Pace)
+    is_resting: bool = False  # outside its hours
+    step_bytes: int = 0  # of its last saved step, in both directions
 
     def is_on_time(self, time: float, guessed_gap_s: float = math.inf) -> bool:
         usual_s = max(self.gaps_s, default=guessed_gap_s)
@@ -174,6 +177,7 @@ class Chronicle(msgspec.Struct):
         if time and activity.saved_at and time > activity.saved_at:
             activity.gaps_s = (*activity.gaps_s[-1:], time - activity.saved_at)
         activity.saved_at = activity.quiet_since = time
+        activity.step_bytes = save.activation_bytes + save.gradient_bytes
         activity.note_outcome(None)
         where = step.id.hospital, step.id.incarnation, step.id.sequence, step.batch
         return Decided(
@@ -232,7 +236,9 @@ class Chronicle(msgspec.Struct):
         is_held |= time - (self.pace.read_s or time) > ATTENTIVE_S
         self.pace.note(self.state.saved, time, is_held)
         for name, batches in self.state.batches_by_hospital().items():
-            self.activity(name).pace.note(batches.saved, time, is_held or not batches.left)
+            activity = self.activity(name)
+            is_idle = is_held or activity.is_resting or not batches.left
+            activity.pace.note(batches.saved, time, is_idle)
 
     def note_look(self, look: Look) -> None:
         self.has_heard |= bool(look.vitals)
@@ -243,10 +249,12 @@ class Chronicle(msgspec.Struct):
         for name, account in self.state.accounts.items():
             # A hospital gets the benefit of the doubt for any time that could not be watched.
             activity = self.activity(name)
-            if activity.quiet_since is None or not account.incarnation:
-                activity.quiet_since = look.time
             if activity.seen_at is None or around is None or name in here:
                 activity.seen_at = look.time
+            is_seen = look.time - activity.seen_at <= _UNWATCHED_S
+            activity.is_resting = is_resting(account.limit, look.time, is_seen)
+            if activity.quiet_since is None or activity.is_resting or not account.incarnation:
+                activity.quiet_since = look.time
             # The clock may have been put back.
             activity.quiet_since = min(activity.quiet_since, look.time)
             activity.seen_at = min(activity.seen_at, look.time)

@@ -3,7 +3,8 @@
 A hospital is healthy only while it saves steps. Every step is decided within about a lease, so one
 that has saved none for a lease and a little more is in trouble, however well it is connected.
 So is one that saves some steps while many of its others are refused. Nothing is held against it
-while the servers or the ledger could save nobody's steps, or while the console cannot read the log.
+while the servers or the ledger could save nobody's steps, or while the console cannot read the log,
+or while it is outside its hours.
 """
 
 import math
@@ -23,6 +24,7 @@ Health = Literal[
     "finishing",  # all steps are saved, and it has yet to file its part of the final snapshot
     "done",
     "paused",
+    "resting",  # outside its hours
     "stopped",  # with its job
     "retired",
     "unknown",  # it has not been watched for long enough, or all training stands still
@@ -56,6 +58,8 @@ class Hospital(msgspec.Struct):
     epoch_steps: int = 1
     steps_per_s: float | None = None  # when it last trained
     left_s: float | None = None  # that its other steps would take
+    back_at: float | None = None  # when its hours begin, while it is resting
+    mbit_s: float | None = None  # its own limit
 
 
 def hospital(
@@ -65,7 +69,7 @@ def hospital(
     account, health = state.accounts[name], _health(name, chronicle, look, patience_s)
     is_idle = state.paused or not account.batches.left
     did_all_at = activity.quiet_since, activity.seen_at if is_idle else None, chronicle.excused_at
-    is_held_up = health in UNHEALTHY and account.batches.left
+    is_held_up = (health in UNHEALTHY or health == "resting") and account.batches.left
     return Hospital(
         name=name,
         health=health,
@@ -82,6 +86,8 @@ def hospital(
         epoch_steps=math.ceil(account.studies / batch_size),
         steps_per_s=activity.pace.steps_per_s,
         left_s=None if is_held_up else activity.pace.time_for_s(account.batches.left),
+        back_at=account.limit.back_s if health == "resting" else None,
+        mbit_s=account.limit.kbit_s / 1000 or None,
     )
 
 
@@ -93,10 +99,14 @@ def _health(name: str, chronicle: Chronicle, look: Look, patience_s: float) -> H
     quiet_s, unseen_s = look.time - activity.quiet_since, look.time - activity.seen_at
     if len(activity.gaps_s) > 1:  # a site on a thin link has longer leases than the usual
         patience_s = max(patience_s, 3 * min(activity.gaps_s))
-    excused_at = chronicle.excused_at
+    account, excused_at = state.accounts[name], chronicle.excused_at
+    if kbit_s := account.limit.kbit_s:  # which may be newer than those gaps
+        patience_s = max(patience_s, state.in_flight * activity.step_bytes / (125 * kbit_s))
     is_excused = activity.quiet_since <= excused_at and look.time < excused_at + patience_s
-    account = state.accounts[name]
     has_filed_all = state.is_trained and name not in state.snapshots[-1].awaited
+    is_needed = not (has_filed_all or look.has_ended or look.launcher == "stopped")
+    if activity.is_resting and is_needed and (account.batches.left or state.is_trained):
+        return "resting"
     is_expected = account.incarnation and not (has_filed_all or look.has_ended or is_excused)
     if is_expected and look.vitals and min(quiet_s, unseen_s) > GRACE_S:
         return "absent"

@@ -42,8 +42,12 @@ def _progress(overview: Overview, metrics: Metrics) -> None:
         metrics.counter("refused_steps", "Steps refused", count, reason=reason)
     metrics.counter("log_entries", "Final entries in the log", overview.position)
     metrics.counter("rounds", "Versions of the trunk", overview.version)
-    pending = sum(bool(snapshot.awaited) for snapshot in overview.snapshots if not overview.is_over)
-    metrics.gauge("pending_snapshots", "Snapshots that lack a part", pending)
+    words = "1 if every hospital that has steps left is outside its hours"
+    metrics.gauge("outside_hours", words, overview.awaits_only_hours)
+    resting = {each.name for each in overview.resting}
+    pending = sum(bool({*each.awaited} - resting) for each in overview.snapshots)
+    words = "Snapshots that lack a part, unless its hospital is outside its hours"
+    metrics.gauge("pending_snapshots", words, 0 if overview.is_over else pending)
 
 
 def _hospitals(overview: Overview, metrics: Metrics) -> None:
@@ -65,6 +69,9 @@ def _hospitals(overview: Overview, metrics: Metrics) -> None:
         for purpose, size in (each.sent_bytes or {}).items():
             words = "What the hospital has sent, if its egress record is on this machine"
             metrics.counter("hospital_sent_bytes", words, size, hospital=name, purpose=purpose)
+        if each.back_at:
+            words = "When the hospital's hours begin, if it is outside them"
+            metrics.gauge("hospital_back_timestamp_seconds", words, each.back_at, hospital=name)
         if each.saved_at is not None:
             words = "When the hospital's last saved step was seen"
             metrics.gauge("hospital_saved_timestamp_seconds", words, each.saved_at, hospital=name)

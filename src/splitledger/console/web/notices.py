@@ -57,6 +57,8 @@ def notices(overview: Overview, obstacle: str | None) -> Iterator[Notice]:
                     "If a site is out of touch and will never return, run `splitledger retire "
                     f"{folder} SITE`."
                 )
+            elif {*snapshot.awaited} <= {each.name for each in overview.resting}:
+                fix = "A hospital files its part when its hours begin."
             yield Notice(False, f"The final snapshot awaits {some_of(snapshot.awaited)}", fix)
 
 

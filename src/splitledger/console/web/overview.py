@@ -130,6 +130,16 @@ class Overview(msgspec.Struct):
         return [member for member in troubled if member.raft_role == "silent"] or troubled
 
     @property
+    def resting(self) -> list[Hospital]:
+        return [each for each in self.hospitals if each.health == "resting"]
+
+    @property
+    def awaits_only_hours(self) -> bool:
+        """Whether every hospital that has steps left is outside its hours."""
+        left = [h for h in self.hospitals if h.saved < h.total and h.health != "retired"]
+        return bool(left) and all(each.health == "resting" for each in left)
+
+    @property
     def is_over(self) -> bool:
         """A job has `ended` if it has failed or been cancelled without a final snapshot."""
         return self.phase in ("finished", "ended")

@@ -11,7 +11,7 @@ const LISTED_SNAPSHOTS = 50;
 const HEALTH = { // the tone, and the word for it
   absent: ["bad", "out of touch"], stalled: ["bad", "not saving"], refused: ["bad", "refused"],
   struggling: ["wary", "struggling"],
-  awaited: ["wary", "not joined"], unknown: ["idle", "unknown"], paused: ["idle", "paused"], stopped: ["idle", "stopped"],
+  awaited: ["wary", "not joined"], unknown: ["idle", "unknown"], paused: ["idle", "paused"], resting: ["idle", "resting"], stopped: ["idle", "stopped"],
   saving: ["good", "saving"], finishing: ["plain", "finishing"], done: ["plain", "done"], retired: ["idle", "retired"],
 };
 const REASONS = {
@@ -113,12 +113,14 @@ function showVerdict(tone, headline, notices = []) {
 
 function drawVerdict() {
   const { notices, phase, is_stopped, left_s, behind } = overview, isLate = consoleTime - overview.time > LATE_S;
+  const resting = overview.hospitals.filter((each) => each.health === "resting");
   if (notices.some((notice) => notice.is_urgent)) showVerdict("bad", "This run needs you", notices);
   else if (phase === "ended") showVerdict("wary", "The job was cancelled or has failed, and has no final snapshot", notices);
   else if (isOver()) showVerdict(notices.length ? "wary" : "good", `The run ${is_stopped ? "was stopped early" : "is finished"}, and its final snapshot is complete`, notices);
   else if (phase === "starting") showVerdict("plain", "Waiting for the first step", notices);
   else if (phase === "closing") showVerdict("plain", "Every step is saved, and the final snapshot is being made", notices);
   else if (notices.length) showVerdict("wary", "Worth a look", notices);
+  else if (!isLate && resting.length) showVerdict("plain", `${someOf(resting.map((each) => each.name))} ${resting.length > 1 ? "are outside their hours, and the first is" : "is outside its hours, and is"} back on ${daily(Math.min(...resting.map((each) => each.back_at)))}`);
   else if (isLate || left_s === null || overview.hospitals.some((each) => each.health === "unknown")) showVerdict("plain", "Watching for steps");
   else if (behind.length) showVerdict("plain", `Every hospital with work left is saving steps, and ${someOf(behind)} will finish long after the others`);
   else showVerdict("good", "All is well: every hospital with work left is saving steps");
@@ -137,7 +139,7 @@ function drawFigures() {
   const rate = isOver() ? overview.mean_steps_per_s : overview.steps_per_s, isLive = !isOver() && !isAtRest();
   const whose = saved === total ? "while the models are settled" : left_s === null ? ""
     : `${overview.phase === "paused" ? "once resumed" : "of training"}${behind.length ? `, at the pace of ${someOf(behind)}` : ""}`;
-  const working = hospitals.filter((each) => each.saved < each.total && !["done", "stopped", "retired"].includes(each.health));
+  const working = hospitals.filter((each) => each.saved < each.total && !["done", "resting", "stopped", "retired"].includes(each.health));
   const scores = hospitals.map(scoreOf).filter((each) => each !== null);
   const score = scores.reduce((sum, each) => sum + each, 0) / scores.length;
   const { epoch, furthest_epoch, epochs, best_epoch, is_at_hand } = overview.learning;
@@ -171,6 +173,8 @@ function hospitalTile(hospital) {
     row(make("b", "", name), toned(tone, word)), bar(saved / total),
     row(small(`${count(saved)} / ${count(total)}`), small(when)),
     hasPace ? row(small(`${speed(steps_per_s)} steps/s`), small(`${span(left_s)} left`)) : null,
+    hospital.back_at ? row(small(`back on ${daily(hospital.back_at)}`)) : null,
+    hospital.mbit_s ? row(small(`its own limit: ${count(hospital.mbit_s)} Mbit/s`)) : null,
     health === "refused" ? row(small(reason)) : null,
     health === "struggling" ? row(small(`${refusals.length} of ${lately.length}: ${refusals.at(-1)}`)) : null,
     score === null ? null : row(small(`${overview.metric} ${score.toFixed(3)}`)),

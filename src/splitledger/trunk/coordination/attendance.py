@@ -10,6 +10,8 @@ server's roll has the absent hospital as running. If most hospitals fall silent,
 link may be cut, even if they stand in several zones. Time then counts only against those
 whose programs were seen to end, and those that have never come.
 
+A hospital that rests may be absent for that long as well: see `protocol/limits.py`.
+
 The counts go out with each heartbeat, so that they outlast an election. A server may have missed
 later heartbeats, and so a hospital's return. So a coordinator goes by the least count of all.
 """
@@ -105,6 +107,7 @@ class Attendance:
         self._has_stopped, self._departures = {}, {}  # which an earlier term may have left
         watched_s = 0.0  # without a break
         missed, missed_s = list[str](), 0.0
+        unseen_s: dict[str, float] = {}
         patience_s = min(AWAY_S, retire_after_s or math.inf)
         with waits.on(lambda: self._describe(missed) if missed_s > patience_s else ""):
             while True:
@@ -122,13 +125,14 @@ class Attendance:
                         name: Absence(self._absent_s(name) + took_s, self._progress(name))
                         for name in blamed or ()
                     }
-                missed = self._missed(absent)
+                unseen_s = {name: unseen_s.get(name, 0.0) + took_s for name in absent}
+                missed = self._missed([n for n in absent if unseen_s[n] > self._rest_s(n)])
                 missed_s = missed_s + took_s if missed and could_see else 0.0
                 # By then every server has reported, and a hospital that was kept out has come in.
                 if retire_after_s is None or watched_s <= 2 * HERE_S:
                     continue
                 for name in absent:  # each as it stands when its turn comes, as proposals take time
-                    if (for_s := self._absent_s(name)) > retire_after_s:
+                    if (for_s := self._absent_s(name)) > retire_after_s + self._rest_s(name):
                         log.warning("retires %s, which no server has seen for %.0f s", name, for_s)
                         await retire(name)
 
@@ -138,7 +142,10 @@ class Attendance:
 
     def _progress(self, hospital: str) -> int:
         account = self._state.accounts[hospital]
-        return account.incarnation + account.batches.saved
+        return account.incarnation + account.batches.saved + account.limit.number
+
+    def _rest_s(self, hospital: str) -> float:
+        return self._state.limit_of(hospital).rest_s
 
     def _end_absences(self, hospitals: list[str]) -> None:
         if before := self.absences:

@@ -78,6 +78,7 @@ class Feeds:
             unable=self._peers.unable(),
             homes=self._peers.plan.homes.get(hospital, []),
             is_settling=state.is_trained and not state.finished,
+            limit=state.limit_of(hospital),
         )
 
     async def snapshots(self, hospital: str) -> Snapshots:
