@@ -41,13 +41,15 @@ async def echo(home: Path) -> None:
 async def call(home: Path, given: argparse.Namespace) -> None:
     own, limits = Credentials(home / "hospital-0"), Limits(mbit_s=given.mbit_s)
     network = TlsNetwork(own, {"trunk-0": ADDRESS}, own_limits=lambda: limits)
-    short_s: list[float] = []
+    short_s, uplink = list[float](), asyncio.Lock()
 
     async def keep_sending(payload: bytes, took_s: list[float], apart_s: float) -> None:
         while True:
-            async with network.dial("trunk-0") as channel:
-                began_s = now_s()
-                await channel.send(Content(), payload)
+            async with contextlib.AsyncExitStack() as conversation:
+                async with uplink if payload else contextlib.nullcontext():  # as a hospital does
+                    channel = await conversation.enter_async_context(network.dial("trunk-0"))
+                    began_s = now_s()
+                    await channel.send(Content(), payload)
                 await channel.receive(Content)
                 await channel.receive_payload(len(payload))
             took_s.append(now_s() - began_s)

@@ -12,7 +12,7 @@ import logging
 import os
 import struct
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 log = logging.getLogger(__name__)
@@ -20,7 +20,7 @@ log = logging.getLogger(__name__)
 CREDIT_S = 0.02  # of unused time may be made up for, as timers fire late
 _FURTHEST_S = 10.0  # a booking beyond this is from before the machine was started, or is damaged
 _LOCK_TRIES, _LOCK_S = 4, 0.0005
-_BOOKED = struct.Struct("d")
+_BOOKED = struct.Struct("dd")
 
 
 class Way(enum.IntEnum):
@@ -31,18 +31,19 @@ class Way(enum.IntEnum):
 class Allowance:
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._booked_s = dict.fromkeys(Way, 0.0)  # which must do while the file cannot be used
+        self._booked_s = [0.0, 0.0]  # which must do while the file cannot be used
         self._has_warned = False
 
-    def book(self, way: Way, for_s: float) -> float:
-        """Returns how long it is until the time that it has booked begins."""
+    def book(self, times_s: Mapping[Way, float]) -> dict[Way, float]:
+        """Returns how long it is until each of these times begins."""
+        waits_s = None
         try:
             with self._locked() as file:
-                stored = os.pread(file, _BOOKED.size, way * _BOOKED.size)
-                [self._booked_s[way]] = _BOOKED.unpack(stored.ljust(_BOOKED.size, b"\0"))
-                wait_s = self._book(way, for_s)
-                os.pwrite(file, _BOOKED.pack(self._booked_s[way]), way * _BOOKED.size)
-                return wait_s
+                stored = os.pread(file, _BOOKED.size, 0)
+                if len(stored) == _BOOKED.size:
+                    self._booked_s = [*_BOOKED.unpack(stored)]
+                waits_s = {way: self._book(way, for_s) for way, for_s in times_s.items()}
+                os.pwrite(file, _BOOKED.pack(*self._booked_s), 0)
         except OSError as error:
             if not self._has_warned:
                 self._has_warned = True
@@ -52,7 +53,7 @@ class Allowance:
                     self._path,
                     error.strerror,
                 )
-            return self._book(way, for_s)
+        return waits_s or {way: self._book(way, for_s) for way, for_s in times_s.items()}
 
     def _book(self, way: Way, for_s: float) -> float:
         at_s, booked_s = time.monotonic(), self._booked_s[way]

@@ -17,6 +17,7 @@ import logging
 import math
 import re
 import socket
+import weakref
 from collections.abc import AsyncIterator, Callable, Mapping
 
 from splitledger.concurrency import every, first_cause, now_s
@@ -127,6 +128,7 @@ class TlsNetwork:
         self._is_of_the_core = role_of(self.trust.own.name) != "hospital"
         # The connections that are kept for reuse, by peer and purpose, and since when each is idle.
         self._idle = collections.defaultdict[tuple[str, str], list[tuple[TlsChannel, float]]](list)
+        self._sockets = weakref.WeakKeyDictionary[TlsChannel, socket.socket]()  # that it has dialled
         self._swept_s = -math.inf
         self._crowding = Crowding(self._idle, self._routes.connect) if proxy else None
         self._takes_orders = takes_orders
@@ -248,7 +250,8 @@ class TlsNetwork:
     def _reuse(self, peer: str, purpose: str) -> TlsChannel | None:
         while idle := self._idle[peer, purpose]:
             channel, since_s = idle.pop()
-            if now_s() - since_s < REUSE_S and self.trust.holds(channel) and channel.is_idle():
+            is_fresh = now_s() - since_s < REUSE_S and self._valve.suits(self._sockets[channel])
+            if is_fresh and self.trust.holds(channel) and channel.is_idle():
                 return channel
             channel.close()
         return None
@@ -293,6 +296,7 @@ class TlsNetwork:
                 channel = TlsChannel(secure, timing().silence_s)
                 unless_connected.callback(channel.close)
                 channel.is_local = self._routes.ends_here(plain)
+                self._sockets[channel] = plain
                 if self._is_of_the_core:
                     channel.most_message_bytes = CORE_ANSWER_BYTES
                 await self._greet(channel, peer)
