@@ -128,7 +128,9 @@ class TlsNetwork:
         self._is_of_the_core = role_of(self.trust.own.name) != "hospital"
         # The connections that are kept for reuse, by peer and purpose, and since when each is idle.
         self._idle = collections.defaultdict[tuple[str, str], list[tuple[TlsChannel, float]]](list)
-        self._sockets = weakref.WeakKeyDictionary[TlsChannel, socket.socket]()  # that it has dialled
+        self._sockets = weakref.WeakKeyDictionary[
+            TlsChannel, socket.socket
+        ]()  # that it has dialled
         self._swept_s = -math.inf
         self._crowding = Crowding(self._idle, self._routes.connect) if proxy else None
         self._takes_orders = takes_orders
@@ -195,7 +197,8 @@ class TlsNetwork:
 
     @property
     def has_pools(self) -> bool:
-        return bool(session.compiled())
+        """A pool steers by TCP's own counters, which a valve hides."""
+        return bool(session.compiled()) and not self._valve.is_limited
 
     def outgoing(self) -> Outgoing:
         return Outgoing(self.trust.holds, self._link)
@@ -295,7 +298,7 @@ class TlsNetwork:
                 secure = self._tls.secure(unless_connected.enter_context(plain))
                 channel = TlsChannel(secure, timing().silence_s)
                 unless_connected.callback(channel.close)
-                channel.is_local = self._routes.ends_here(plain)
+                channel.is_local = self._routes.ends_here(plain) and not self._valve.is_limited
                 self._sockets[channel] = plain
                 if self._is_of_the_core:
                     channel.most_message_bytes = CORE_ANSWER_BYTES

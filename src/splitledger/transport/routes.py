@@ -77,7 +77,7 @@ class Routes:
     def ends_here(self, plain: socket.socket) -> bool:
         """Whether this connection's peer is on this machine. Beyond a proxy, that is not known."""
         with contextlib.suppress(OSError):  # it has been reset, as its first use will show
-            return (self._proxy is None or plain.family == socket.AF_UNIX) and is_local(plain)
+            return self._proxy is None and is_local(plain)
         return False
 
     async def _connect(self, host: str, port: int) -> socket.socket:

@@ -72,6 +72,10 @@ class Valve:
         self._connections: set[_Connection] = set()
         self._lines = collections.defaultdict[Way, asyncio.Lock](asyncio.Lock)
 
+    @property
+    def is_limited(self) -> bool:
+        return self._bytes_s < math.inf
+
     def look(self) -> None:
         """Takes up an edit of the node file."""
         before, self._bytes_s = self._bytes_s, (self._limits().mbit_s or math.inf) * 1e6 / 8
@@ -121,7 +125,7 @@ class Valve:
 
     @property
     def _window_bytes(self) -> int:
-        if self._bytes_s == math.inf:
+        if not self.is_limited:
             return 0
         on_the_path = self._bytes_s * max(self._round_trips_s.values(), default=0.0)
         return int(min(on_the_path + self._turn_bytes, _LARGEST_WINDOW_BYTES))
