@@ -75,9 +75,11 @@ def _table_in(field: msgspec.structs.FieldInfo) -> type | None:
 
 def _keys(schema: type) -> Iterator[tuple[msgspec.structs.FieldInfo, str]]:
     module = ast.parse(Path(inspect.getfile(schema)).read_text())
-    [definition] = (each for each in module.body if getattr(each, "name", "") == schema.__name__)
+    names = [each.__name__ for each in schema.__mro__]  # as a table may extend another
     docstrings = {
         key.target.id: " ".join(below.value.value.split())
+        for definition in module.body
+        if getattr(definition, "name", "") in names
         for key, below in itertools.pairwise(definition.body)
         if isinstance(key, ast.AnnAssign) and isinstance(below, ast.Expr)
     }

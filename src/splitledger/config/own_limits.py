@@ -41,7 +41,6 @@ class OwnLimits:
         except BadInputError:
             if self._noted is _NONE:
                 raise
-            self._take_up(None)
 
     def now(self) -> Limits:
         if time.monotonic() - self._looked_s >= _LOOK_S:
