@@ -96,7 +96,14 @@ def test_python_imports_what_there_is(page: Path) -> None:
 
 @each_guide
 def test_settings_are_those_of_some_file(page: Path) -> None:
-    node = {"name": "", "run": "", "job": "", "credentials": "", "state": "", "servers": {}}
+    node = {
+        "name": "hospital-0",
+        "run": "",
+        "job": "",
+        "credentials": "",
+        "state": "",
+        "servers": {},
+    }
     for block in (block for block in blocks(page) if block.language == "toml"):
         table = tomllib.loads(block.text)
         if "hosts" in table:

@@ -190,7 +190,7 @@ def test_a_hospital_that_has_left_is_told_to_rewind_after_a_restore(node, monkey
     network = mock.MagicMock()
     channel = network.dial.return_value.__aenter__.return_value
     channel.receive.return_value = mock.Mock(items=feed, more=False)
-    monkeypatch.setattr(aftermath, "TlsNetwork", lambda *_, **__: network)
+    monkeypatch.setattr(aftermath, "TlsNetwork", mock.Mock(of=lambda *_: network))
     monkeypatch.setattr(aftermath, "Outlet", lambda *_: mock.AsyncMock())
     monkeypatch.setattr(aftermath, "ANSWER_S", 0)
     monkeypatch.setattr(aftermath, "now_s", lambda: 1e6 * network.dial.called)
