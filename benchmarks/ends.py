@@ -4,10 +4,13 @@
 
 Each moment is given for the first, the median and the last hospital to reach it, with the cores
 that were busy until the last had. Idle cores mean that the job was waiting, and not working.
+The longest gaps between a hospital's saved steps follow.
 """
 
 import argparse
 import bisect
+import heapq
+import itertools
 import json
 import os
 import statistics
@@ -82,6 +85,13 @@ def show(folder: RunFolder, hospitals: list[str], busy: list[tuple[float, float]
         before_s = max(times)
     counts = [bisect.bisect(saved, began_s + second) for second in range(9)]
     print("saved in each first second:", *map(int.__sub__, counts[1:], counts))
+    gaps = [
+        (later_s - at_s, name, at_s - began_s)
+        for name in hospitals
+        for at_s, later_s in itertools.pairwise(times_of(folder, name, "saved"))
+    ]
+    for gap_s, name, at_s in heapq.nlargest(6, gaps):
+        print(f"a gap of {gap_s:.2f} s at {name}, from {at_s:.1f} s")
     first, last = (round(share * len(saved)) for share in STEADY_SHARES)
     steady, whole = (last - first) / (saved[last] - saved[first]), completed_s - began_s
     print(f"steady {steady:.1f} steps/s, whole {len(saved) / whole:.1f} steps/s,", end=" ")
