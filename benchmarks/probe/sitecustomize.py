@@ -1,8 +1,8 @@
 """Loaded into every Python process of a benchmark, from whichever commit, to show where time goes.
 
 It gives each thread's name to the kernel, which keeps the time of each. An event loop serves
-several stages in one thread, so one of its callbacks in sixteen is timed, and booked to the stage
-of the task that it resumes. The totals lie in a file named after the process.
+several stages in one thread, so one in sixteen of the calls that it queues is timed, and booked to
+the stage of the task that it resumes. The totals lie in a file named after the process.
 """
 
 import asyncio
@@ -53,7 +53,7 @@ STAGES = {
 _ONE_IN = 16
 _spent_s: collections.Counter[str] = collections.Counter()
 _turns = itertools.count()
-_run = asyncio.Handle._run
+_run_forever = asyncio.BaseEventLoop.run_forever
 
 
 def _name_thread(*_: object) -> None:
@@ -75,16 +75,25 @@ def _stage_of(callback: object) -> str:
     return ""
 
 
-def _run_and_sample(handle: asyncio.Handle) -> None:
-    turn = next(_turns)
-    if turn * 0.618034 % 1 * _ONE_IN >= 1:  # evenly spread, and in step with no cycle of callbacks
-        return _run(handle)
-    callback = handle._callback
+def _timed(callback, *args: object) -> None:
     stage, began_s = _stage_of(callback), time.thread_time()
-    _run(handle)
+    callback(*args)
     spent_s = time.thread_time() - began_s
     _spent_s[stage or _stage_of(callback) or "other"] += spent_s * _ONE_IN
-    return None
+
+
+def _run_and_sample(loop: asyncio.BaseEventLoop) -> None:
+    """Every loop resumes its tasks through `call_soon`, however it then runs them."""
+    call_soon = type(loop).call_soon
+
+    def sample(*call: object, context: object = None) -> asyncio.Handle:
+        # These are evenly spread, and in step with no cycle of callbacks.
+        if next(_turns) * 0.618034 % 1 * _ONE_IN < 1:
+            call = _timed, *call
+        return call_soon(loop, *call, context=context)
+
+    loop.call_soon = sample
+    _run_forever(loop)
 
 
 def _publish(path: Path) -> None:
@@ -97,6 +106,6 @@ def _publish(path: Path) -> None:
 
 if folder := os.environ.get("BENCHMARK_PROBE"):
     threading.setprofile(_name_thread)
-    asyncio.Handle._run = _run_and_sample
+    asyncio.BaseEventLoop.run_forever = _run_and_sample
     path = Path(folder, f"{os.getpid()}.json")
     threading.Thread(target=_publish, args=(path,), name="probe", daemon=True).start()
