@@ -93,6 +93,9 @@ def _run_and_sample(loop: asyncio.BaseEventLoop) -> None:
         return call_soon(loop, *call, context=context)
 
     loop.call_soon = sample
+    if not any(thread.name == "probe" for thread in threading.enumerate()):  # a fork has none
+        path = Path(os.environ["BENCHMARK_PROBE"], f"{os.getpid()}.json")
+        threading.Thread(target=_publish, args=(path,), name="probe", daemon=True).start()
     _run_forever(loop)
 
 
@@ -104,8 +107,6 @@ def _publish(path: Path) -> None:
             path.with_suffix(".new").replace(path)
 
 
-if folder := os.environ.get("BENCHMARK_PROBE"):
+if os.environ.get("BENCHMARK_PROBE"):
     threading.setprofile(_name_thread)
     asyncio.BaseEventLoop.run_forever = _run_and_sample
-    path = Path(folder, f"{os.getpid()}.json")
-    threading.Thread(target=_publish, args=(path,), name="probe", daemon=True).start()

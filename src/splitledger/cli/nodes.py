@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import importlib
 import logging
 import os
 import sys
@@ -84,8 +85,11 @@ def hospital(
     rebuilds: Annotated[bool, typer.Option("--rebuilds", hidden=True)] = False,
     served: Annotated[int | None, typer.Option("--served", hidden=True)] = None,
     checks_log: Annotated[bool, typer.Option("--checks-log", hidden=True)] = False,
+    forks: Annotated[int | None, typer.Option("--forks", hidden=True)] = None,  # from `run`
 ) -> None:
     """Run a hospital, until it has trained on all its studies and stored its final snapshot."""
+    if forks is not None:
+        kit = _fork_hospitals(forks)
     if not (ended or unfinished or served is not None or _is_under_run("hospital", kit)):
         start(kit, form, metrics_file)
         return
@@ -172,6 +176,16 @@ def rewind(
     point = "the job's beginning" if snapshot is None else f"snapshot {snapshot}"
     print(f"{config.name} will go on from {point}. Its earlier weights and history are kept in:")
     print(*folders, sep="\n")
+
+
+def _fork_hospitals(descriptor: int) -> Path:
+    """Imports what every hospital needs, and returns in each fork, with its node file."""
+    numerics.pin()
+    keep_heap_small()
+    with _lasting_objects():
+        importlib.import_module("splitledger.hospital.process")
+        from splitledger.cluster.forking import be_the_ancestor
+    return be_the_ancestor(descriptor)
 
 
 def _is_under_run(role: str, kit: Path) -> bool:

@@ -16,12 +16,13 @@ from typing import Any, NoReturn, TypeVar
 
 from splitledger.clock import held_steady, time_of_day_s
 from splitledger.cluster.drill import Drill
+from splitledger.cluster.forking import Ancestor
 from splitledger.cluster.links import Links
 from splitledger.cluster.logbook import EVERY_NODE, SAVED_EVERY_S, Logbook, Stretch
 from splitledger.cluster.machine import allow_many_sockets, cores_for
 from splitledger.cluster.new_nodes import grown, set_up
 from splitledger.cluster.preparation import prepared, write_node_files
-from splitledger.cluster.processes import Command, NodeProcess, node_command
+from splitledger.cluster.processes import Command, NodeProcess, node_command, variables_of
 from splitledger.cluster.progress import Progress
 from splitledger.cluster.resuming import check_finished, has_lost_a_model
 from splitledger.concurrency import Signal, every, first_cause, now_s, race, stop
@@ -146,7 +147,7 @@ class Cluster:
     ) -> None:
         self.job, self.folder, self.logbook, self.operator = job, folder, logbook, operator
         self.changed = changed = Signal()
-        self._links, self._command = links, command
+        self._links, self._command, self._ancestor = links, command, Ancestor()
         self.nodes = {name: self._node(name) for name in job.nodes}
         self.progress = Progress([self.nodes[n] for n in job.servers], operator, logbook, changed)
         self._drill = Drill(
@@ -200,7 +201,8 @@ class Cluster:
             room.keep_watching(self.folder.root),
         ]
         try:
-            async with asyncio.TaskGroup() as group:
+            ancestor = self._ancestor.running(self.folder.root, variables_of(self.logbook))
+            async with ancestor, asyncio.TaskGroup() as group:
                 tasks = [group.create_task(each) for each in work]
                 yield
                 await stop(*tasks)
@@ -277,8 +279,11 @@ class Cluster:
                         group.create_task(self.progress.watch(node))
 
     def _node(self, name: str) -> NodeProcess:
-        cores = cores_for(name, self.job)
-        return NodeProcess(name, self.folder, self.logbook, self._command, self.changed, cores)
+        cores, command = cores_for(name, self.job), self._command
+        ancestor = (
+            self._ancestor if name in self.job.hospitals and command is node_command else None
+        )
+        return NodeProcess(name, self.folder, self.logbook, command, self.changed, cores, ancestor)
 
     async def _stop_if_beyond_repair(self) -> None:
         """A node would wait for `splitledger recover`, but whoever called us may be a script."""

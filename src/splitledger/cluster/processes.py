@@ -16,6 +16,7 @@ from pathlib import Path
 
 import psutil
 
+from splitledger.cluster.forking import Ancestor
 from splitledger.cluster.logbook import Logbook, Usage
 from splitledger.concurrency import Signal, now_s
 from splitledger.config.folder import RunFolder
@@ -36,6 +37,11 @@ def node_command(name: str, node_file: Path) -> list[str]:
     return [*SPLITLEDGER, role_of(name), str(node_file)]
 
 
+def variables_of(logbook: Logbook) -> dict[str, str]:
+    """Returns what a node of this run has in its environment."""
+    return {CHECKED_CODE: logbook.code}
+
+
 @dataclass(eq=False)
 class NodeProcess:
     name: str
@@ -44,6 +50,7 @@ class NodeProcess:
     _command: Command
     _changed: Signal
     _cores: set[int]
+    _ancestor: Ancestor | None = None  # of its first process
 
     def __post_init__(self) -> None:
         self.usage = self._logbook.usage.setdefault(self.name, Usage())
@@ -63,6 +70,8 @@ class NodeProcess:
     async def run(self) -> None:
         """Keeps the node going until cancelled. Raises if it stops with an error."""
         short_lives = 0
+        if self._ancestor:
+            await self._ancestor.until_settled()
         while True:
             await self._changed.until(lambda: not (self._downs or self.is_done or self.is_gone))
             started_s, log_start = now_s(), self._log_bytes()
@@ -164,22 +173,31 @@ class NodeProcess:
         """Runs one process, and returns its exit status once nothing of its group is left."""
         log = self._folder.log(self.name)
         log.parent.mkdir(exist_ok=True)
-        command = self._command(self.name, self._folder.node_file(self.name))
-        variables = {CHECKED_CODE: self._logbook.code}
+        node_file, ancestor, self._ancestor = (
+            self._folder.node_file(self.name),
+            self._ancestor,
+            None,
+        )
         async with contextlib.AsyncExitStack() as stack:
             stack.callback(self._set_pid, None)
             with log.open("ab") as output:
-                options = {"stdout": output, "stderr": output, "process_group": 0}
-                process = await stack.enter_async_context(
-                    started(command, notes, variables, **options)
-                )
+                if fork := ancestor and ancestor.fork(node_file, output.fileno(), notes):
+                    await stack.enter_async_context(fork.living())
+                    pid = fork.pid
+                else:
+                    options = {"stdout": output, "stderr": output, "process_group": 0}
+                    command = self._command(self.name, node_file)
+                    process = await stack.enter_async_context(
+                        started(command, notes, variables_of(self._logbook), **options)
+                    )
+                    pid = process.pid
             stack.callback(self.measure, is_thorough=True)
             with contextlib.suppress(OSError):  # its threads, which it starts later, inherit this
-                os.sched_setaffinity(process.pid, self._cores)
+                os.sched_setaffinity(pid, self._cores)
             self.is_struck, self._earlier_cpu_s = False, self.usage.cpu_s
             self.usage.starts += 1
-            self._set_pid(process.pid)
-            return await status_of(process)
+            self._set_pid(pid)
+            return await (fork.status() if fork else status_of(process))
 
     def _set_pid(self, pid: int | None) -> None:
         self.pid = pid
