@@ -388,6 +388,37 @@ def test_a_slow_site_that_gave_up_waiting_keeps_its_turn() -> None:
     assert server.grant(16) == "b"
 
 
+def test_laggards_that_come_from_other_servers_do_not_all_pass_a_quick_site() -> None:
+    server = Server(credits=1, plan=replace(PLAN, lags_s={SITES[site]: 0.6 for site in "bcdefg"}))
+    server.has_left(**dict.fromkeys("abcdefg", 900))
+    first, _ = server.ask_all("aa")
+    server.grant(100)
+    server.ask_all("bcdefg")
+    server.end(first, 100.5)
+    assert server.grant(100.5) == "a"
+
+
+@pytest.mark.parametrize(("is_far", "running"), [(False, 2), (True, 10)])
+def test_a_step_that_is_mostly_on_its_way_takes_part_of_a_credit(is_far, running) -> None:
+    server = Server(credits=2, plan=replace(PLAN, lag_s=0.17, step_s=0.2))
+    server.budget.computing_s = 0.01
+    for claim in server.ask_all(LETTERS):
+        claim.is_far = is_far
+    assert len(server.grant(0)) == running
+
+
+def test_a_far_site_gets_a_room_for_each_step_but_never_over_half_of_the_memory() -> None:
+    server = Server(passes=5, room=6, plan=replace(PLAN, lag_s=0.17, step_s=0.2))
+    budget = server.budget
+    budget.computing_s = 0.01
+    for claim in (claims := server.ask_all("aaaab")):
+        claim.is_far = True
+    assert sorted(server.grant(0)) == [*"aaaab"]
+    budget.ready += claims
+    server.grant(0)
+    assert sites_of(budget.working) == "aab"
+
+
 def test_passes_that_turn_slow_make_way_youngest_first_but_for_their_half() -> None:
     server = Server(passes=4)
     server.ask_all("abcd")

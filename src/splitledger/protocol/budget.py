@@ -5,12 +5,13 @@ is granted before any of them is sent. Its *workspace* is all that computing tak
 only once the upload is in. If the hospital is then late with its head, and another pass needs the
 memory, the pass loses its workspace, and goes forward again later. So a late pass holds only its
 room. Rooms always leave a workspace free, and while nobody is late they leave one for each pass.
+Two passes that spend most of their time on a long path share one.
 
 `timetable.py` says who gets the next room, and who loses one when even rooms are short.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from splitledger.config.timing import timing
@@ -84,6 +85,8 @@ class Claim:
     rank: float = 0.0  # of its download on the server's link. The lowest goes first.
     awaited_since_s: float | None = None  # while it is the hospital's turn
     awaited_s: float = 0.0  # in the hospital's earlier turns
+    is_far: bool = False  # its hospital is on another machine
+    share: float = 1.0  # of a credit that it takes, which is less if it is mostly on its way
     is_uploaded: bool = False
     is_answered: bool = False  # the hospital has been sent all, so only servers keep it waiting
     drop_graph: Callable[[], None] | None = None  # while its workspace only waits for the head
@@ -103,6 +106,11 @@ class Claim:
     def lag_s(self, now_s: float) -> float:
         turn_s = 0.0 if self.awaited_since_s is None else now_s - self.awaited_since_s
         return self.awaited_s + turn_s
+
+
+def workspaces_for(claims: Iterable[Claim]) -> int:
+    """A pass on a long path still has its workspace for the round trip through its head."""
+    return math.ceil(sum(max(claim.share, 0.5) for claim in claims))
 
 
 @dataclass
@@ -138,11 +146,15 @@ class Budget:
         self.release_workspace(claim)
         self.held.remove(claim)
 
-    def grant_workspaces(self, is_late: Callable[[Claim], bool]) -> None:
+    def grant_workspaces(
+        self, is_late: Callable[[Claim], bool], may_work: Callable[[Claim], bool]
+    ) -> None:
         # One workspace always fits, unless the limit has been lowered since the rooms were granted.
-        while self.ready and (self._make_way(self.workspace_bytes, is_late) or not self.working):
+        while (ready := [*filter(may_work, self.ready)]) and (
+            self._make_way(self.workspace_bytes, is_late) or not self.working
+        ):
             # A late pass lets only so many go first as would fill the memory.
-            self.ready.remove(first := min(self.ready[: len(self.working) + 2], key=is_late))
+            self.ready.remove(first := min(ready[: len(self.working) + 2], key=is_late))
             self.working.append(first)
             self.peak_bytes = max(self.peak_bytes, self.held_bytes)
 
@@ -151,7 +163,7 @@ class Budget:
         rooms = [*self.held, claim]
         # A slow download shows only after computing, so late passes need some workspaces too.
         fewest = min(len(rooms), self.limit_bytes // max(1, self.pass_bytes) // 3)
-        workspaces = max(1, fewest, len(rooms) - sum(map(is_late, rooms)))
+        workspaces = max(1, fewest, workspaces_for(each for each in rooms if not is_late(each)))
         needed_bytes = sum(each.size_bytes for each in rooms) + workspaces * self.workspace_bytes
         if needed_bytes > self.limit_bytes or not self._make_way(claim.size_bytes, is_late):
             return False

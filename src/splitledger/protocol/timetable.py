@@ -6,7 +6,8 @@ its own timetable, from its copy of the log and the coordinator's last `Plan` (`
 
 1. **Few steps run at once.** A server runs no more than it can without a queue, nor more than its
    share of the job's staleness, because each step that is saved makes all those that run staler. A
-   step that is *late*, as its hospital takes far longer than most, does not count.
+   step that is *late*, as its hospital takes far longer than most, does not count. One that
+   spends most of its time on a long path needs little of the processors, and counts in part.
 2. **In proportion to work left.** Each site has a *spacing* between its starts, inversely as its
    steps left, and the site that has waited the most spacings goes first. It waits out its spacing
    even if the server is idle, or it would finish early, with a bottom that fits an old trunk.
@@ -38,7 +39,7 @@ from splitledger.config.timing import (
     PLANNED_S,
     timing,
 )
-from splitledger.protocol.budget import Budget, Claim
+from splitledger.protocol.budget import Budget, Claim, workspaces_for
 from splitledger.protocol.messages import Plan
 from splitledger.protocol.state import State
 
@@ -110,6 +111,7 @@ class _Site:
     started_s: float = -math.inf  # and a credit
     paced_s: float = -math.inf  # from when its next spacing counts
     ended_s: float = -math.inf
+    waited_s: float = -math.inf  # when it was last seen waiting
     cuts: int = 0  # how many of its passes in a row were cut short
     cut_after_s: float = 0.0  # the last time that it overstayed
 
@@ -121,7 +123,7 @@ class Timetable:
         self.voting: list[Claim] = []  # the steps that have given back their rooms
         self.next_s = math.inf  # when a claim is next due, unless something happens before
         self._sites: dict[str, _Site] = collections.defaultdict(_Site)
-        self._link_free_s = self._tried_s = -math.inf
+        self._link_free_s = self._tried_s = self._served_s = -math.inf
         # As the last call of `grant` found them:
         self._lags_s: dict[str, float] = {}  # of the sites that are here
         self._longest_s, self._surprised = math.inf, 0
@@ -137,13 +139,15 @@ class Timetable:
     def grant(self, now: Situation, now_s: float) -> None:
         """Hands out workspaces and rooms. `to_reclaim` goes by what this has found."""
         budget, self.next_s = self._budget, math.inf
-        self._find_the_slow(now.plan, now_s)
+        self._find_the_slow(now, now_s)
         # For so long a pass may keep a workspace. A wrong guess costs a forward pass, and no step.
         patience_s = min(late_s(now.plan), timing().reclaim_s)
         self._surprised = self._surprises(now.plan, now_s)
         patience_s /= 1 + self._surprised
         is_late = self._lateness(max(budget.computing_s, patience_s), now_s)
-        budget.grant_workspaces(is_late)
+        for claim in self.waiting:
+            claim.share = self._share_of_a_far_pass(now.plan) if claim.is_far else 1.0
+        budget.grant_workspaces(is_late, self._may_work)
         while due := self._due(now, now_s):
             claim = next((each for each in due if self._may_hold(each, now_s)), None)
             if not (claim and budget.grant_room(claim, is_late)):
@@ -156,7 +160,7 @@ class Timetable:
     def _note_start(self, claim: Claim, now: Situation, now_s: float) -> None:
         self.waiting.remove(claim)
         site = self._sites[claim.hospital]
-        site.granted_s = claim.granted_s = now_s
+        site.granted_s = claim.granted_s = self._served_s = now_s
         spacing_s, weight = self._spacing_s(claim.hospital, now) if claim.is_step else (0, 0)
         # A larger site's download passes this one only for a while, or it could wait for ever.
         claim.rank = now_s + now.plan.step_s * max(0, 1 - weight) / 2
@@ -201,7 +205,8 @@ class Timetable:
         credits, most = self._credits(now)
         credits *= 2 if self._surprised >= _MANY_SITES else 1  # as each holds its credit for longer
         is_late = self._lateness(late_s(now.plan), now_s)
-        has_credit = len(steps) - sum(map(is_late, steps)) < min(credits, most)
+        prompt = [step for step in steps if not is_late(step)]
+        has_credit = sum(step.share for step in prompt) < credits and len(prompt) < most
         ranks: dict[Claim, tuple[bool, float]] = {}
         usual_s = self._usual_lag_s()
         for claim in firsts.values():
@@ -224,6 +229,11 @@ class Timetable:
                 # What counts is how long it will have waited if it is passed over.
                 ranks[claim] = is_overdue, (waited_s + now.plan.step_s / credits / turns) * weight
         return sorted(ranks, key=ranks.__getitem__, reverse=True)
+
+    def _share_of_a_far_pass(self, plan: Plan) -> float:
+        """A credit allows for a step that is away from its server for half of its time."""
+        own_s = 2 * self._budget.computing_s
+        return min(1.0, 2 * own_s / (own_s + plan.lag_s)) if own_s else 1.0
 
     def _is_before(self, due_s: float, now_s: float) -> bool:
         if now_s < due_s:
@@ -273,13 +283,22 @@ class Timetable:
 
     # Slow sites.
 
-    def _find_the_slow(self, plan: Plan, now_s: float) -> None:
+    def _find_the_slow(self, now: Situation, now_s: float) -> None:
+        plan = now.plan
         heard = [claim for claim in self.claims if not claim.is_silent]
         since_s = now_s - timing().reclaim_s
         here = [claim.hospital for claim in heard]
         here += [name for name, site in self._sites.items() if site.ended_s > since_s]
         for name in {*here}.difference(self._lags_s):  # which may come from another server
-            self._sites[name].worst_s = plan.worsts_s.get(name, self._sites[name].worst_s)
+            site = self._sites[name]
+            site.worst_s = plan.worsts_s.get(name, site.worst_s)
+            # One that has been served elsewhere has waited a little longer than the site that was
+            # last served here. Or a dozen that moved together would all pass a quick site.
+            account = now.state.accounts.get(name)
+            if site.waited_s <= site.granted_s and account and account.batches.saved:
+                site.started_s = max(site.started_s, self._served_s - timing().silence_s)
+        for claim in self.waiting:
+            self._sites[claim.hospital].waited_s = now_s
         self._lags_s = lags_s = {name: self._last_lag_s(name, plan, now_s) for name in here}
         for claim in heard:
             lags_s[claim.hospital] = max(lags_s[claim.hospital], claim.lag_s(now_s))
@@ -322,14 +341,23 @@ class Timetable:
         """No site has more than half of the memory beside another, nor have the slow ones."""
         budget, site = self._budget, self._sites[claim.hospital]
         own = [each for each in budget.held if each.hospital == claim.hospital]
-        own_bytes = sum(each.size_bytes + budget.workspace_bytes for each in (*own, claim))
-        if own and len(self._lags_s) > 1 and own_bytes > budget.limit_bytes / 2:
+        if own and self._is_over_half([*own, claim], workspaces_for([*own, claim])):
             return False
         if not self._is_slow(claim) or self._fit_their_half([*self._held_by_the_slow(), claim]):
             return True
         rest_s = timing().reclaim_s * 2 ** min(site.cuts, _MOST_DOUBLINGS)
         has_rested = not own and now_s - site.ended_s >= rest_s
         return has_rested and now_s - self._tried_s >= 3 * self._longest_s
+
+    def _may_work(self, claim: Claim) -> bool:
+        own = [each for each in self._budget.held if each.hospital == claim.hospital]
+        working = sum(each in self._budget.working for each in own)
+        return not (working and self._is_over_half(own, working + 1))
+
+    def _is_over_half(self, own: list[Claim], workspaces: int) -> bool:
+        budget = self._budget
+        own_bytes = sum(each.size_bytes for each in own) + workspaces * budget.workspace_bytes
+        return len(self._lags_s) > 1 and own_bytes > budget.limit_bytes / 2
 
     def to_reclaim(self, now_s: float) -> list[Claim]:
         """Returns the passes that are to lose their rooms, as others lack memory."""

@@ -385,6 +385,7 @@ class TlsNetwork:
         except (OSError, MemoryError) as error:
             return log.warning("could not accept a connection: %s", error)
         channel = TlsChannel(secure, SERVER_SILENCE_S)
+        channel.is_local = self._routes.ends_here(plain)
         try:
             with contextlib.closing(channel), contextlib.suppress(LinkError, TimeoutError):
                 async with self._limits.stranger(address):

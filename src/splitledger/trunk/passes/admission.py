@@ -157,6 +157,7 @@ class Admission:
         budget, timetable, granted, is_done = self.budget, self._timetable, None, False
         size_bytes = budget.room_bytes
         claim = Claim(channel.peer, size_bytes, channel.silent_s, lease_s, crossing_s, now_s())
+        claim.is_far = not channel.is_local
         if not timetable.may_ask(channel.peer):
             raise DeclinedError("no-room")
         timetable.waiting.append(claim)
