@@ -145,8 +145,8 @@ class Timetable:
         self._surprised = self._surprises(now.plan, now_s)
         patience_s /= 1 + self._surprised
         is_late = self._lateness(max(budget.computing_s, patience_s), now_s)
-        for claim in self.waiting:
-            claim.share = self._share_of_a_far_pass(now.plan) if claim.is_far else 1.0
+        for each in self.waiting:
+            each.share = self._share_of_a_far_pass(now.plan) if each.is_far else 1.0
         budget.grant_workspaces(is_late, self._may_work)
         while due := self._due(now, now_s):
             claim = next((each for each in due if self._may_hold(each, now_s)), None)

@@ -1,9 +1,9 @@
 """Shares a node's link between the payloads that it sends, at the speeds of `protocol/speeds.py`.
 
-Each peer has a path with a speed of its own. The link's speed counts only if several paths have
-lately filled it, and a path alone is never held back by what was found for others. The event loop
-looks at TCP's counters, also after the kernel has a payload, and sets the *cells* by which the
-pools' threads go (`pieces.h`).
+Each peer has a path with a speed of its own. The link is to blame for a queue if several paths
+together carry about what the fastest can alone, and only then has it a speed. Many thin paths that
+fill a link are left to share it as TCP does. The event loop looks at TCP's counters, also after the
+kernel has a payload, and sets the *cells* by which the pools' threads go (`pieces.h`).
 
 A thread books the path and the link for each piece. The earlier a sender's place, the further ahead
 it may book the link. So it has all the time that it can use, and the next gets the rest. Whoever is
@@ -19,14 +19,15 @@ from array import array
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from splitledger.protocol.speeds import Look, Speed
+from splitledger.protocol.speeds import RESTING_GAIN, Look, Speed
 from splitledger.transport.tuning import Tuning
 
 FREE_S, BYTES_S = range(2)  # the cells of a path or a link
 SENT, READY, LEAD_S = range(3)  # of a sender
-_MOST_LEAD_S = 0.002  # by which the first sender may book ahead
+_MOST_LEAD_S = 0.001  # by which the first sender may book ahead
 _THIN = 0.5  # of the fastest path: a slower one cannot make up for lost time, and so goes first
-_DOUBLES_S = 5.0  # its speed is taken to double in this time, unless it is found full again
+_ALIKE = 0.7, 1.25  # times the fastest path's speed
+_KNOWN_S = 10.0  # for which the link's speed counts, after it was last found full
 
 
 @dataclass(eq=False)
@@ -34,7 +35,6 @@ class Path:
     speed: Speed = field(default_factory=Speed)
     cells: "array[float]" = field(default_factory=lambda: array("d", [0.0, math.inf]))
     lanes: list[Tuning] = field(default_factory=list)
-    looked_s: float = -math.inf
 
 
 @dataclass(eq=False)
@@ -52,15 +52,16 @@ class Link:
         self._senders: list[Sender] = []
         self._busy: set[Path] = set()  # that have a sender, or bytes on their way
         self._numbers = itertools.count()
-        self._fastest_bytes_s = 0.0  # of the paths' paces
+        self._fastest_bytes_s = 0.0  # of the paths' speeds
+        self._looked_s = -math.inf
         self._timer: asyncio.TimerHandle | None = None
 
     @property
     def bytes_s(self) -> float:
         """Is infinite unless the link itself has been full."""
-        doublings = (time.monotonic() - self._speed.full_s) / _DOUBLES_S
-        speeds = [self._speed, *(path.speed for path in self._paths.values())]
-        return max(each.bytes_s for each in speeds) * 2**doublings if doublings < 8 else math.inf
+        if time.monotonic() - self._speed.full_s > _KNOWN_S:
+            return math.inf
+        return max(self._speed.bytes_s, self._fastest_bytes_s)
 
     def path_to(self, peer: str) -> Path:
         return self._paths.setdefault(peer, Path())
@@ -88,28 +89,26 @@ class Link:
         return path.speed.pace_bytes_s < _THIN * self._fastest_bytes_s
 
     def _look(self) -> None:
-        at_s, busy = time.monotonic(), list(self._busy)
-        look_s = min(path.speed.look_s for path in busy)
-        looks = []
-        for path in busy:
-            if at_s - path.looked_s >= path.speed.look_s:
-                looks.append(look := _together([lane.look() for lane in path.lanes]))
-                path.speed.note(at_s, look, len(busy) == 1 or self._is_thin(path))
-                path.looked_s, path.cells[BYTES_S] = at_s, path.speed.pace_bytes_s
-                for lane in path.lanes:
-                    lane.spare_it_the_pause(path.speed.bytes_s / len(path.lanes))
-                is_sending = any(each.path is path for each in self._senders)
-                if not (is_sending or look.arrived_bytes or any(e.is_busy for e in path.lanes)):
-                    self._busy.remove(path)
-        if looks:
-            self._speed.note(
-                at_s, _together(looks), sum(look.arrived_bytes > 0 for look in looks) > 1
-            )
-        speeds = [path.speed for path in self._paths.values() if path.speed.bytes_s]
-        self._fastest_bytes_s = max((each.pace_bytes_s for each in speeds), default=0.0)
-        is_known = at_s - self._speed.full_s < 2 * _DOUBLES_S
-        own_bytes_s = self._speed.pace_bytes_s if is_known else math.inf
-        self.cells[BYTES_S] = max(own_bytes_s, self._fastest_bytes_s)
+        at_s, fastest_bytes_s = time.monotonic(), self._fastest_bytes_s
+        span_s, self._looked_s = at_s - self._looked_s, at_s
+        looks = {path: _together([lane.look() for lane in path.lanes]) for path in self._busy}
+        total = _together([*looks.values()])
+        least, most = (times * fastest_bytes_s * span_s for times in _ALIKE)
+        are_several = sum(look.arrived_bytes > 0 for look in looks.values()) > 1
+        may_be_to_blame = are_several and total.arrived_bytes < most
+        self._speed.note(at_s, total, may_be_to_blame)
+        for path, look in looks.items():
+            path.speed.note(at_s, look, not may_be_to_blame or total.arrived_bytes < least)
+            path.cells[BYTES_S] = path.speed.pace_bytes_s
+            for lane in path.lanes:
+                lane.spare_it_the_pause(path.speed.bytes_s / len(path.lanes))
+            is_sending = any(each.path is path for each in self._senders)
+            if not (is_sending or look.arrived_bytes or any(e.is_busy for e in path.lanes)):
+                self._busy.remove(path)
+        self._fastest_bytes_s = max(path.speed.bytes_s for path in self._paths.values())
+        least_bytes_s = RESTING_GAIN * self._speed.margin * self.bytes_s
+        self.cells[BYTES_S] = max(self._speed.pace_bytes_s, least_bytes_s)
+        look_s = min(path.speed.look_s for path in looks)
         loop = asyncio.get_running_loop()
         self._timer = loop.call_later(look_s, self._look) if self._busy else None
 
@@ -122,4 +121,5 @@ def _together(looks: list[Look]) -> Look:
         sum(look.lost_bytes for look in looks),
         min((look.queue_s for look in used), default=0.0),
         max((look.round_trip_s for look in used), default=0.0),
+        sum(look.windows_bytes_s for look in looks),
     )

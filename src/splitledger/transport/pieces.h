@@ -17,7 +17,7 @@ enum { SENT, READY, LEAD_S };    /* the cells of a payload that leaves. READY is
 enum { HELD = 0, DROPPED = -1 }; /* in place of a payload's serial number */
 
 static const double BURST_S = 0.0005;   /* of the path's time, which one piece takes */
-static const double CATCH_UP_S = 0.001; /* that a sender may make up for, if it has woken late */
+static const double CATCH_UP_S = 0.0007; /* that a sender may make up for, if it has woken late */
 static const double LEAVES_S = 0.004;   /* within which a lane that the kernel paces sends its piece */
 static const double FIRST_NAP_S = 0.00025, LONGEST_NAP_S = 0.002; /* while no lane is free */
 
@@ -95,7 +95,7 @@ static double room_in(Session *lane) {
 /* If no window has room, a lane gets one block too many, as only then does its window grow. */
 static Session *choose_lane(Turn *turn, double *room) {
     Session *chosen = NULL;
-    unsigned *last = &turn->lanes[0]->piece.last_lane, first = *last + 1;
+    unsigned *last = &turn->lanes[0]->piece.last_lane, first = *last;
     for (int n = 0; n < turn->lane_count; n++) {
         int number = (first + n) % turn->lane_count;
         *room = room_in(turn->lanes[number]);
@@ -163,13 +163,14 @@ static void scatter_pieces(Turn *turn, Py_buffer *path, Py_buffer *link) {
             nap_s = wait_s > 0 ? nap_s : fmin(2 * nap_s, LONGEST_NAP_S);
             continue;
         }
-        double bytes_s = cell(path, BYTES_S), most = fmin(fmin(room, BURST_S * bytes_s), CHUNK_BYTES);
+        double bytes_s = fmin(cell(path, BYTES_S), cell(link, BYTES_S));
+        double most = fmin(fmin(room, BURST_S * bytes_s), CHUNK_BYTES);
         size_t start = (size_t)cell(&payload->more, SENT), blocks = fmax(1, round(most / BLOCK_BYTES - 0.4));
         size_t end = least(ready_end(payload), start + blocks * BLOCK_BYTES);
         if (end <= start) /* it has just been given up */
             return;
-        book(path, at_s - CATCH_UP_S, (end - start) / bytes_s);
-        book(link, at_s, (end - start) / fmax(bytes_s, cell(link, BYTES_S)));
+        book(path, at_s - CATCH_UP_S, (end - start) / cell(path, BYTES_S));
+        book(link, at_s, (end - start) / cell(link, BYTES_S));
         fails(turn, lane, write_piece(lane, payload, start, end));
         release_if_empty(&lane->outgoing);
         ((double *)payload->more.buf)[SENT] = end;

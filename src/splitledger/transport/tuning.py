@@ -12,8 +12,8 @@ from splitledger.protocol.speeds import Look
 
 _TCP_NOTSENT_LOWAT = 25  # from <linux/tcp.h>, as not every Python names it
 _PACING_RATE = struct.Struct("104xQ")  # in `struct tcp_info`
-# Likewise: snd_mss, unacked, sacked, rtt, total_retrans, bytes_acked and min_rtt.
-_COUNTERS = struct.Struct("16xI4xII36xI28xI16xQ20xI")
+# Likewise: snd_mss, unacked, sacked, rtt, snd_cwnd, total_retrans, bytes_acked and min_rtt.
+_COUNTERS = struct.Struct("16xI4xII36xI8xI16xI16xQ20xI")
 _CONGESTION = socket.IPPROTO_TCP, socket.TCP_CONGESTION
 _WINDOW_BYTES = 4 << 20
 RENEW_BBR_S = 8.0  # it pauses after 10 s
@@ -50,15 +50,18 @@ class Tuning:
             facts = self._plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _COUNTERS.size)
         except OSError:  # it is closed, or this kernel does not tell
             facts = b""
-        packet_bytes, unacked, sacked, trip_us, lost, acked_bytes, least_us = _COUNTERS.unpack(
-            facts.ljust(_COUNTERS.size, b"\0")
+        packet_bytes, unacked, sacked, trip_us, window, lost, acked_bytes, least_us = (
+            _COUNTERS.unpack(facts.ljust(_COUNTERS.size, b"\0"))
         )
         arrived_bytes = max(self._arrived_bytes, acked_bytes + sacked * packet_bytes)
         new_bytes, self._arrived_bytes = arrived_bytes - self._arrived_bytes, arrived_bytes
         lost_bytes, self._lost_packets = (lost - self._lost_packets) * packet_bytes, lost
         self.is_busy = unacked > 1
         new_bytes = new_bytes if new_bytes > _FEW_BYTES else 0
-        return Look(new_bytes, lost_bytes, (trip_us - least_us) / 1e6, least_us / 1e6)
+        window_bytes_s = 1e6 * window * packet_bytes / max(1, least_us)
+        return Look(
+            new_bytes, lost_bytes, (trip_us - least_us) / 1e6, least_us / 1e6, window_bytes_s
+        )
 
     def spare_it_the_pause(self, bytes_s: float) -> None:
         """Starts BBR afresh, if that is this connection's algorithm and our pace is its limit.
