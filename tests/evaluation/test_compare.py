@@ -8,6 +8,8 @@ import pytest
 from sklearn.metrics import roc_auc_score
 
 from splitledger.config.folder import RunFolder
+from splitledger.data import drops
+from splitledger.data.selection import mark_of_patient
 from splitledger.errors import BadInputError
 from splitledger.identity.credentials import Credentials
 from tests.alliance.kits import Kits
@@ -160,6 +162,17 @@ def test_hospitals_compare_on_their_own_machines_and_share_only_rounded_figures(
         spot, wanted = own["spot"], whole[name]["spot"]
         assert spot["difference"] == pytest.approx(wanted["difference"], abs=1e-3)
         assert spot["high"] - spot["low"] == pytest.approx(wanted["high"] - wanted["low"], rel=0.1)
+    name = kits.job.hospitals[0]
+    with (table := RunFolder(gathered).scans(name) / "labels.csv").open("a") as file:
+        file.write("\nlate.png,MRN999,val,1,1")  # which the run ignores, as it was added later
+    own = Credentials(RunFolder(gathered).credentials(name))
+    drops.add(own.folder, [mark_of_patient(own.secret(), each) for each in ("MRN42", "MRN90")])
+    for number in 84, 85, 180, 181:
+        (table.parent / f"{number}.png").unlink()
+    in_process("baseline", gathered, "--alone", name, "--dir", tmp_path / "later")
+    for other in "local", "later":
+        spot = printed("compare", gathered, tmp_path / other, "--hospital", name)[name]["spot"]
+        assert spot["positives"] + spot["negatives"] == 46 - 2
     with pytest.raises(BadInputError, match="second file"):
         in_process("combine", files[0], files[0])
     files[1].write_text(files[1].read_text().replace('"test"', '"val"'))

@@ -141,6 +141,11 @@ class OwnStudies:
         is_as_long = listing.lengths == earlier.lengths  # or only their pictures tell the items
         return Manifest(training, others, unread, listing.lengths if is_as_long else ())
 
+    def close_gaps(self) -> None:
+        """Leaves dropped patients out altogether, for training that no log has counted."""
+        left = [each for each in self.training if not self.selection.is_dropped(each, self.known)]
+        self.training, self.by_place = left, [*left]
+
     def delete_dropped_copies(self) -> None:
         """Deletes from the cache what was decoded for a rebuild since the patients were dropped."""
         studies = filter(None, (self.by_place[place] for place in self.dropped_places))

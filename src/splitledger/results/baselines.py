@@ -8,6 +8,7 @@
 
 `baseline.json` is written last, so a folder that has it is whole. A hospital's secret is never
 copied here, as the folder may be passed on. Where one is needed, its place is noted instead.
+That place also says which patients the hospital has dropped, whom a baseline never scores again.
 """
 
 import contextlib
@@ -36,7 +37,8 @@ from splitledger.config.job import Job, difference
 from splitledger.config.names import as_choices, by_name
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.config.scans import Scans, Split
-from splitledger.data import medmnist, sides
+from splitledger.data import drops, medmnist, sides
+from splitledger.data.manifest import Fixed
 from splitledger.data.opening import as_trained, findings_of, open_own, open_studies, open_test_of
 from splitledger.data.sides import Past, Sides
 from splitledger.errors import BadInputError
@@ -66,7 +68,8 @@ class Site(NamedTuple):
 
     scans: Scans | None
     past: Past = Past()
-    credentials: Path | None = None  # with the secret of `past`, if that has one
+    credentials: Path | None = None  # with the secret of `past`, and the patients who are dropped
+    is_of_a_run: bool = False  # whose list of studies the baseline has too
 
 
 class Heir(NamedTuple):
@@ -77,6 +80,7 @@ class Heir(NamedTuple):
 class _KeptSite(msgspec.Struct, frozen=True):
     scans: Scans | None
     credentials: str | None  # with the secret of its record, unless the record has its own
+    is_of_a_run: bool
 
 
 class _KeptModel(msgspec.Struct, frozen=True):
@@ -116,7 +120,7 @@ def sites_in(folder: RunFolder) -> tuple[Job, dict[str, Site]]:
         require_code(own := jobs[config.name], config.policy)
         credentials = Path(config.credentials)
         past = with_secret(past_at(folder, config, own), credentials)
-        found[config.name] = Site(as_trained(own, credentials).scans, past, credentials)
+        found[config.name] = Site(as_trained(own, credentials).scans, past, credentials, True)
     return job, {name: found[name] for name in job.hospitals if name in found}
 
 
@@ -200,7 +204,7 @@ class KeptBaseline:
         own, kept = self._job_at(names[0]), self.model_for(names[0])
         alone = None if self.kind == "pooled" else names[0]
         job = replace(central_job(unsplit_job(own, alone), own.batch_size), scans=own.scans)
-        secret = self._secret(kept.credentials) if kept.credentials else None
+        secret = kept.credentials and Credentials(Path(self._moved(kept.credentials))).secret()
         own_part, trunk_part = (self._weights(*each) for each in kept.digests.items())
         findings = findings_of(own, names[0])
         origin = {"baseline": self.kind, "epoch": kept.epoch} | (
@@ -217,9 +221,11 @@ class KeptBaseline:
         if not job.data.findings:
             studies = open_studies(job, hospital, past)  # which checks the file of studies
             return open_test_of(job, hospital) if split == "test" else studies
-        elsewhere = self._about.sites[hospital].credentials
-        secret = self._secret(elsewhere) if elsewhere else Credentials(record).secret()
-        own = open_own(job, hospital, past._replace(secret=secret))
+        kept = self._about.sites[hospital]
+        credentials = Path(self._moved(kept.credentials)) if kept.credentials else record
+        secret, dropped = Credentials(credentials).secret(), drops.patients_in(credentials)
+        fixed = drops.fixed_in(credentials) if kept.is_of_a_run else Fixed(patients=dropped)
+        own = open_own(job, hospital, past._replace(secret=secret, fixed=fixed))
         own.splits.require_untrained()
         if split == "test":
             own.turn_to_the_test()
@@ -232,9 +238,6 @@ class KeptBaseline:
 
     def _moved(self, path: str) -> str:
         return self._job.followed(self.root, path)
-
-    def _secret(self, credentials: str) -> bytes:
-        return Credentials(Path(self._moved(credentials))).secret()
 
     def _weights(self, name: str, expected: str) -> bytes:
         content = disks.read_file(path := self.root / _WEIGHTS / name) or b""
@@ -291,8 +294,8 @@ def _require_same(root: Path, asked: _Asked) -> _About:
 def _to_be_kept(site: Site, root: Path, name: str) -> Site:
     """With a cache, and with a secret, without which a record's patients could be guessed."""
     scans = site.scans and site.scans.cached_in(RunFolder(root.resolve()).cache(name))
-    if site.past.secret:
-        return site._replace(scans=scans)
+    if site.credentials and (own := Credentials(site.credentials)).secret_file.exists():
+        return site._replace(scans=scans, past=site.past._replace(secret=own.secret()))
     return Site(scans, site.past._replace(secret=secrets.token_bytes(SECRET_BYTES)))
 
 
@@ -303,7 +306,9 @@ def _opened(job: Job, name: str, site: Site) -> tuple[Studies, Callable[[], Side
         return open_studies(job, name, site.past), record if job.data.npz else Sides
     from splitledger.data.fingerprint import census_in  # which needs the hospital's extra
 
-    (own := open_own(replace(job, scans=site.scans), name, site.past)).splits.require_untrained()
+    own = open_own(replace(job, scans=site.scans), name, site.past)
+    own.splits.require_untrained()
+    own.close_gaps()
     return dataclasses.replace(own.studies(), census=lambda: census_in(own)), own.sides
 
 
@@ -324,7 +329,7 @@ def _keep_site(root: Path, name: str, site: Site, record: Sides) -> _KeptSite:
     write_private(sides.inherited_path(folder), site.past.inherited.encoded())
     if not site.credentials:
         write_private(Credentials(folder).secret_file, site.past.secret.hex().encode())
-    return _KeptSite(site.scans, _spelt(site.credentials))
+    return _KeptSite(site.scans, _spelt(site.credentials), site.is_of_a_run)
 
 
 def _keep_job(folder: RunFolder, job: Job) -> None:
