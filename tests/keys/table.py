@@ -62,6 +62,7 @@ FAULT = STAND_IN | {"event.at": 0.5, "event.action": "pause", "event.target": "t
 SNAPSHOT = STAND_IN | {"event.at": 0.5, "event.action": "snapshot"}
 RECORD = CLUSTER | {"versions.rules": 3, "versions.arithmetic": 3}
 
+FOLDS = {"scans.folds": 2, "scans.fold": 0}
 LEARNED, READ = [by.weights, by.baseline], [by.studies]
 BRINGS, FREEZES = "brings its own optimiser", "a learning rate of 0 freezes"
 BUILT_IN, NO_FOLDER = "the built-in network", "it is for `scans.folder`"
@@ -152,6 +153,16 @@ ROWS = [
     Acts("scans.test_share", 0.3, FOLDER, READ),
     Acts("scans.test_share", 0.3, DATASET, READ),
     Refused("scans.test_share", 0.95, FOLDER, "nothing to train"),
+    Acts("scans.folds", 4, FOLDER | FOLDS, READ),
+    Refused("scans.folds", 4, FOLDER, "both `folds` and `fold`"),
+    Refused("scans.held_out_share", 0.5, FOLDER | FOLDS, "Remove `held_out_share`"),
+    Acts("scans.fold", 1, FOLDER | FOLDS, READ),
+    Acts("scans.fold", 1, DATASET | FOLDS, READ),
+    Refused("scans.fold", 2, FOLDER | FOLDS, "counts from 0"),
+    Acts("scans.oversample", {"spot": 2}, FOLDER, READ),
+    Acts("scans.oversample", {"spot": [2, 1]}, DATASET, READ),
+    Refused("scans.oversample", {"spot": 2}, NUMBERS, "not yes or no"),
+    Refused("scans.oversample", {"spot": 2, "spit": 2}, FOLDER, "spit"),
     Acts("scans.repeated_rows", "each", FOLDER | {"scans.repeated_rows": "once"}, READ, REPEATING),
     Refused("scans.repeated_rows", "each", DATASET, NO_FOLDER),
     Acts("scans.cache", "decoded", FOLDER, [by.files_written]),

@@ -189,7 +189,7 @@ def _of_the_scans(job: Job, traits: Traits) -> Iterator[_Idle]:
         whys["mask_column"] = "the network's task has no masks"
     if kind not in (None, "yes or no"):
         why = "the labels of the network's task are not yes or no"
-        whys |= dict.fromkeys(("uncertain", "blank", "one_answer"), why)
+        whys |= dict.fromkeys(("uncertain", "blank", "one_answer", "oversample"), why)
     if job.network.views == 1:
         whys["study_column"] = "it joins the views of a study, and `network.views` is 1"
     if not job.network.one_model:
@@ -200,6 +200,10 @@ def _of_the_scans(job: Job, traits: Traits) -> Iterator[_Idle]:
     if scans.folder:
         whys["path"] = "it only says where to import `scans.dataset` from"
     yield from (_Idle(f"scans.{key}", whys[key]) for key in _changed(scans) if key in whys)
+    for name in scans.oversample or ():
+        if plain(name) not in map(plain, job.data.findings):
+            fix = "Correct that name, or remove it."
+            yield _Idle("scans.oversample", f"`{name}` is none of the job's `data.findings`", fix)
     for key in ("uncertain", "blank"):  # which may list all the findings of a table
         names = given if isinstance(given := getattr(scans, key), dict) else ()
         if names and {*map(plain, names)}.isdisjoint(map(plain, job.data.findings)):

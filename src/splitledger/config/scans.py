@@ -26,6 +26,9 @@ HELD_OUT_SHARE = 0.1
 Meaning = Literal["unknown", "absent", "present"]
 Choice = str | bool | int | float
 Window = tuple[float, float] | Literal["stretch", "own"] | None
+Times = Annotated[int, Meta(ge=1, le=1000)]
+# msgspec 0.23 crashes on a union of a bounded int and `tuple[Times, Times]`.
+TimesByAnswer = Annotated[tuple[Times, ...], Meta(min_length=2, max_length=2)]
 Choices = Choice | Annotated[tuple[Choice, ...], Meta(min_length=1)]
 
 
@@ -52,6 +55,19 @@ class Scans(Section, frozen=True, kw_only=True):
     test_share: Annotated[float, Meta(gt=0, lt=1)] | None = None
     """The share of the patients that is drawn for testing, if no study is marked `val` or
     `test`."""
+
+    folds: Annotated[int, Meta(ge=2, le=100)] | None = None
+    """Divides the patients outside the test into this many folds."""
+
+    fold: Annotated[int, Meta(ge=0)] | None = None
+    """The fold, from 0, that is used for validation."""
+
+    # Trains more often on a rare answer. The gain was not measured. It is off because the model's
+    # probabilities then follow the new shares, and not the hospital's own. Set it if most batches
+    # would lack a finding. See journal/tuning.md.
+    oversample: dict[str, Times | TimesByAnswer] | None = None
+    """How often an epoch trains on a study with a finding, as in `{ mass = 5 }`. `[2, 1]` means
+    twice if absent, and once if present. This shifts the model's probabilities."""
 
     repeated_rows: Literal["once", "each"] | None = None
     """Whether a study whose row is repeated is trained on `"once"` in an epoch, or for `"each"`
@@ -138,6 +154,10 @@ class Scans(Section, frozen=True, kw_only=True):
             raise ValueError("`only` chooses rows of a table. Let the `Dataset` choose its items.")
         if self.dataset and self.split:
             raise ValueError("`split` names a column. Return three `Dataset`s, one for each split.")
+        if (self.fold is not None or self.folds) and self.fold not in range(self.folds or 0):
+            raise ValueError("give both `folds` and `fold`, which counts from 0 to `folds` - 1.")
+        if self.folds and self.held_out_share != HELD_OUT_SHARE:
+            raise ValueError("`fold` chooses the held-out patients. Remove `held_out_share`.")
         if self.test_share and self.test_share + self.held_out_share >= 1:
             raise ValueError(
                 "`test_share` and `held_out_share` leave nothing to train. Lower them."
@@ -199,7 +219,7 @@ def scans_named(place: str, labels: Path | None, like: Scans | None = None) -> S
     if place.endswith(".toml") and not Path(place).is_dir():
         scans = read_toml(Path(place), _OnlyScans).scans.within(Path(place).parent)
         return replace(scans, labels=str(labels.resolve()) if labels else scans.labels)
-    like = replace(like or Scans(folder=place), cache=None, test_share=None)
+    like = replace(like or Scans(folder=place), cache=None, test_share=None, folds=None, fold=None)
     if re.fullmatch(r"\w+(\.\w+)*:\w+", place):
         return replace(
             like, folder=None, only=None, split=None, dataset=place, path=str(Path.cwd())

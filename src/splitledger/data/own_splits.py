@@ -13,7 +13,7 @@ from splitledger.data.cache import Known
 from splitledger.data.marked_splits import MarkedSplits
 from splitledger.data.sides import Past, Sides
 from splitledger.data.sources import Listing, Study
-from splitledger.data.split import Relations
+from splitledger.data.split import Fold, Relations
 from splitledger.errors import BadInputError
 
 _OVERRULE = "If headers or paths do not tell patients apart, add a column `patient` to the labels."
@@ -44,12 +44,18 @@ class OwnSplits:
                 f"{self._origin}: `scans.test_share` would have no effect, because {hospital} "
                 "marks its splits itself. Remove the key, and mark some studies `test`."
             )
+        fold = Fold(scans.fold or 0, scans.folds) if scans.folds and arithmetic >= 4 else None
+        if fold and "val" in marks:
+            raise BadInputError(
+                f"{self._origin}: `scans.folds` would have no effect, because {hospital} marks its "
+                "validation studies itself. Mark those `train`, or remove `folds` and `fold`."
+            )
         if arithmetic >= 4 and "val" not in marks:  # so some that are marked `train` are drawn
             self._listed = [study._replace(split=None) for study in self._listed]
         is_share_set = arithmetic >= 4 and scans.held_out_share != HELD_OUT_SHARE
         self.has_idle_share = is_share_set and "val" in marks
         self.relations = Relations(self._listed, self._known, arithmetic, past)
-        self._division = self.relations.divide(scans.held_out_share, past, test_share)
+        self._division = self.relations.divide(scans.held_out_share, past, test_share, fold)
         self.training, self.held_out = self._division.training, self._division.held_out
         self.drawn_test = self._division.test
         self._check_overlap(is_folder=scans.folder is not None)
@@ -108,7 +114,8 @@ class OwnSplits:
                 "spell the IDs alike, and put the patient on one side."
             )
         if kept_in := self._division.kept_in:
-            keys = "`scans.held_out_share`" + " and `test_share`" * bool(self._scans.test_share)
+            keys = "`scans.fold`" if self._scans.folds else "`scans.held_out_share`"
+            keys += " and `test_share`" * bool(self._scans.test_share)
             yield (
                 f"{self._origin}: {keys} would hold out {len(kept_in):,} more of "
                 f"{self._hospital}'s studies, such as {kept_in[0].name}. They are trained on "
@@ -162,9 +169,15 @@ class OwnSplits:
             if any(study.is_held_out is None for study in self._listed):
                 keys = "`scans.held_out_share`" + " or `test_share`" * bool(self._scans.test_share)
                 fix = f"Lower {keys} to leave a whole patient. {_OVERRULE}"
+                fix = (
+                    f"Add patients, or remove `scans.folds`. {_OVERRULE}"
+                    if self._scans.folds
+                    else fix
+                )
             raise BadInputError(f"{self._origin}: {self._hospital} has no study to train on. {fix}")
         if not self.held_out:
             fix = "Hold out some studies for scoring."
             if any(study.is_held_out is None for study in self._listed):
                 fix = f"Add a patient that the weights have not been trained on. {_OVERRULE}"
+                fix = f"Lower `scans.folds`. {fix}" if self._scans.folds else fix
             raise BadInputError(f"{self._origin}: no study is held out. {fix}")

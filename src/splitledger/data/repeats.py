@@ -1,11 +1,16 @@
-"""Decides what a row means that only repeats an earlier row of its file.
+"""Decides how often an epoch trains on each study.
 
-A join of two tables makes such rows by accident, and a researcher makes them to train more often on
+A join of two tables repeats rows by accident, and a researcher repeats them to train more often on
 a rare finding. To guess would either undo the one or bias the other, so `scans.repeated_rows` says.
+
+`scans.oversample` does the same without editing the table. A study's number of places follows from
+its own labels, and from no other study's. So the list replays, and outlasts a dropped patient.
 """
 
+import math
 from collections.abc import Sequence
 
+from splitledger.config.names import plain
 from splitledger.config.scans import Scans, line_for
 from splitledger.data.sources import Study
 from splitledger.data.wanted import Wanted
@@ -36,11 +41,34 @@ def _about(studies: Sequence[Study]) -> str | None:
 
 
 def as_trained(training: list[Study], scans: Scans, wanted: Wanted) -> list[Study]:
-    if scans.repeated_rows != "each" or wanted.arithmetic < 4:
+    """Returns each study as often as an epoch trains on it."""
+    is_each, weights = scans.repeated_rows == "each", _weights(scans, wanted)
+    if not (is_each or weights) or wanted.arithmetic < 4:
         return training
-    if wanted.is_protected:
+    if wanted.is_protected and is_each:
         raise BadInputError(
             'With `scans.repeated_rows = "each"`, a label would be given out once for each of its '
             'rows, which `privacy.label_epsilon` does not cover. Set that key to "once".'
         )
-    return [study for study in training for _ in range(1 + study.repeats)]
+    if wanted.is_protected:
+        raise BadInputError(
+            "With `scans.oversample`, the servers could tell a study's label by how often it "
+            "comes, which `privacy.label_epsilon` does not cover. Remove one of those keys."
+        )
+    if weights and any(each.labels.shape != (len(wanted.findings),) for each in training):
+        raise BadInputError("`scans.oversample` needs one label for each finding. Remove the key.")
+
+    def times(study: Study) -> int:
+        known = ((study.labels[at], pair) for at, pair in weights.items())
+        most = max((pair[int(x > 0.5)] for x, pair in known if not math.isnan(x)), default=1)
+        return most * (1 + study.repeats * is_each)
+
+    return [study for study in training for _ in range(times(study))]
+
+
+def _weights(scans: Scans, wanted: Wanted) -> dict[int, tuple[int, ...]]:
+    """By a finding's place, the times for its absence and for its presence."""
+    given = {plain(name): times for name, times in (scans.oversample or {}).items()}
+    findings = wanted.findings if wanted.task.label_kind == "yes or no" else ()
+    own = {at: times for at, name in enumerate(findings) if (times := given.get(plain(name)))}
+    return {at: (1, times) if isinstance(times, int) else times for at, times in own.items()}

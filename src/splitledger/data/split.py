@@ -11,7 +11,8 @@ corrected. No study is held out that is related to one that trained the starting
 something such as a placeholder picture links the patients of most studies, those are trained on.
 
 Validation takes the lowest lots and the test the highest, so neither share moves the other's
-patients. Studies that are marked `test` never come here: see `marked_splits.py`.
+patients. Folds divide the lots below the test into equal ranges. Studies that are marked `test`
+never come here: see `marked_splits.py`.
 """
 
 import functools
@@ -40,6 +41,11 @@ class Division(NamedTuple):
     test: list[Study]  # drawn for it
 
 
+class Fold(NamedTuple):
+    number: int  # from 0
+    among: int
+
+
 class Relations:
     """Which studies are related, and by what."""
 
@@ -63,15 +69,21 @@ class Relations:
             self._link(_doubtful(drawn))
         self.groups = self._grouped(self._marks)  # in the order of each group's first study
 
-    def divide(self, share: float, past: Past, test_share: float = 0) -> Division:
+    def divide(
+        self, share: float, past: Past, test_share: float = 0, fold: Fold | None = None
+    ) -> Division:
+        """A `fold` takes the place of the `share`."""
         lots = [1.0 if self._is_most(group) else self._lot(group) for group in self.groups]
         is_seen = [self._is_in(past.inherited, group) for group in self.groups]
-        drawn = {number for number, lot in enumerate(lots) if lot < share}
-        if len(lots) > 1 and not past.own.held_out:
+        drawn = {number for number, lot in enumerate(lots) if lot < share and not fold}
+        if len(lots) > 1 and not (past.own.held_out or fold):
             _fill_both_sides(drawn, lots, is_seen)
         for_test = {n for n, lot in enumerate(lots) if 1 - test_share <= lot < 1} - drawn
         if test_share and not past.own.held_out:
             _fill_the_test(for_test, drawn, lots, is_seen)
+        if fold:  # last and never filled, so all folds have the same test, and no patient in common
+            places = (int(lot / (1 - test_share) * fold.among) for lot in lots)
+            drawn = {n for n, place in enumerate(places) if place == fold.number} - for_test
         held_out, kept_in, left_out, test = (set[str]() for _ in range(4))
         for number, group in enumerate(self.groups):
             was = {each.name: past.own.is_held_out(self._own_marks(each)) for each in group}
