@@ -33,5 +33,6 @@ Their tests are in `tests/scans/test_physical_units.py` and `test_places.py`, an
 - A new scan of 16 bits that is only too dark or too bright for a range that the site's files shared is not noticed.
 - CT whose `RescaleType` is `US` asks for a window, even if its values are in HU.
 - A column of 1 and 0 under the heading `test`, `is_train` or `is_valid` is not read as a split, as in 0.4.0. Its rows are divided by the draw, and `evaluate MODEL` scores them all.
+  Such a column was later [asked about](bugs/a-column-of-ones-hid-a-split.md).
 - A finding that is present in all of fewer than 20 studies, with no unknown label, gets only a warning.
 - The size of a sparse message was checked only by reading. `[start]` with an unlabelled finding and old GroupNorm were not tried with other inputs.

@@ -258,3 +258,29 @@ def test_synthetic_test_studies_are_new_ones():
     job, first = Job(studies=(8,)), np.arange(1)
     validation, test = (of(job, NAME).held_out(first).scans for of in (open_studies, open_test_of))
     assert (validation != test).any()
+
+
+@pytest.mark.parametrize(
+    ("heading", "cells", "split"),
+    [("is_train", "1110", "test"), ("Test set", "0001", "test"), ("is_valid", "0001", "val")],
+)
+def test_a_column_of_ones_and_zeros_is_asked_about(tmp_path, heading, cells, split) -> None:
+    scans, marked = site(tmp_path, heading, cells), set(range(3, 20, 4))
+    with pytest.raises(BadInputError, match=f'split = "{heading}"\n  other_columns = '):
+        OwnStudies(JOB, NAME, scans, WANTED)
+    own = OwnStudies(JOB, NAME, replace(scans, split=heading), WANTED)
+    assert marked.isdisjoint(whose(own.training))
+    if split == "test":
+        own.turn_to_the_test()
+    assert whose(own.held_out) == marked
+    ignored = OwnStudies(JOB, NAME, replace(scans, other_columns=(heading,)), WANTED)
+    stored = OwnStudies(JOB.with_versions(THIRD), NAME, scans, WANTED)
+    assert whose(ignored.training) == whose(stored.training) > marked - whose(stored.held_out)
+
+
+@pytest.mark.parametrize(
+    ("heading", "cells", "only"),
+    [("valid", "1", None), ("invalid", "01", None), ("valid", "1110", {"valid": 1})],
+)
+def test_but_not_one_that_could_hold_nothing_out(tmp_path, heading, cells, only) -> None:
+    assert OwnStudies(JOB, NAME, site(tmp_path, heading, cells, only=only), WANTED).training

@@ -1,11 +1,14 @@
 """Finds the columns of a table that put its rows in splits, and reads them.
 
 `scans.split` names such a column. Without that key it is a column that says `train` and `test`,
-under any heading, or `held_out` or `is_test` with 1 and 0.
+under any heading, or `held_out` or `is_test` with 1 and 0. Other columns of 1 and 0, such as
+`is_train` or `valid`, may mean other things. They are read only if the key names them, and are
+asked about if they would hold out a study that could otherwise be trained on.
 
 Before arithmetic 4 there were two splits, and a row marked `test` was a validation study.
 """
 
+import re
 from collections.abc import Callable, Sequence
 
 from splitledger.config.scans import Scans, Split, line_for
@@ -16,6 +19,7 @@ from splitledger.errors import BadInputError
 _HELD_OUT = "held_out", "held-out", "heldout"
 _ALSO_HELD_OUT, _IS_TEST = ("holdout", "hold out", "is held out", "is holdout"), "is test"
 HEADINGS = *_HELD_OUT, *_ALSO_HELD_OUT, _IS_TEST
+_AROUND_A_SPLIT = re.compile(r"(?:isin|is|in(?!valid)|used?for|for)?(.+?)(?:set|split|flag|data)?")
 _MOST_OTHER_WORDS = 3  # in a column of splits, such as `tune` and `exclude`. Notes have many more.
 
 
@@ -42,6 +46,11 @@ class SplitColumns:
             if not (found := self._sheet.find([named])):
                 raise self._sheet.lacks(f"`{named}`", "Change `scans.split`.")
             self._of_words = found
+            if words := _words_for(found, every):
+                for row in every:
+                    row[found] = words.get(
+                        0 if cells.is_blank(row[found], 2) else cells.truth(row[found]), row[found]
+                    )
         else:
             self._find_by_heading(spare, chosen)
             spare = [column for column in spare if column not in self.headings]
@@ -49,6 +58,8 @@ class SplitColumns:
                 self._of_words = self._column_of_words(spare, chosen)
             if self._arithmetic >= 4 and not self._of_words:
                 self._of_words = self._column_of_one_word(spare, chosen, every)
+            for column in spare if self._arithmetic >= 4 else ():
+                self._require_no_unread_split(column, chosen, every)
         if self._arithmetic >= 4 and self._of_words:
             self._require_one_word_for_validation(chosen)
 
@@ -170,6 +181,25 @@ class SplitColumns:
         named = self._sheet.find(["split"])
         return named if named in sure else next(iter(sure), "")
 
+    def _require_no_unread_split(
+        self, column: str, chosen: Sequence[Row], every: Sequence[Row]
+    ) -> None:
+        is_chosen_by = column in (self._sheet.find([each]) for each in self._scans.only or ())
+        if is_chosen_by or not (words := _words_for(column, every)):
+            return
+        said = [words.get(cells.truth(row[column]) or 0, "train") for row in chosen]
+        held_out = (row for row, word in zip(chosen, said, strict=True) if word != "train")
+        if "train" in said and any(
+            self.as_far_as_said(row, True) in (None, "train") for row in held_out
+        ):
+            raise BadInputError(
+                f"{self._sheet.path}: `{column}` may say which studies to hold out, and those "
+                "would be trained on. Put one of these lines under `[scans]`: the first to read 1 "
+                f"as {words[1]} and 0 as {words[0]}, or the second to ignore the column.\n"
+                f"  {line_for('split', column)}\n"
+                f"  {line_for('other_columns', [*self._scans.other_columns, column])}"
+            )
+
     def _require_one_word_for_validation(self, rows: Sequence[Row]) -> None:
         """Beside `val`, the word `holdout` is more likely to mean the test split."""
         words = {row[self._of_words] for row in rows}
@@ -181,6 +211,19 @@ class SplitColumns:
                 f"and {min(vague)!r}. In place of the latter write val, if those studies may "
                 "choose the best epoch, or else test."
             )
+
+
+def _words_for(column: str, rows: Sequence[Row]) -> dict[float | None, Split]:
+    """Returns the splits that 1 and 0 stand for, if the heading names one and the cells say so."""
+    bare = cells.bare(column)
+    inner = found[1] if (found := _AROUND_A_SPLIT.fullmatch(bare)) else bare
+    if not (named := cells.split(bare) or cells.split(inner)):
+        return {}
+    said = {row[column] for row in rows}
+    if not {cells.truth(cell) for cell in said if not cells.is_blank(cell, 2)} <= {0, 1}:
+        return {}
+    # What is not to be trained on is not to choose the best epoch either, unless it says so.
+    return {1: named, 0: "test" if named == "train" else "train"}
 
 
 def is_marked(cell: str) -> bool | None:
