@@ -32,6 +32,4 @@ and its longest gap, of 38 s, say nothing of the product's speed.
   beadade7 beside it, so homes may be the cause.
 - With `one_model`, views and `cut = "int8"`, the views' flags seem to share one scale with the activations. Activations above 254 would then round a flag
   to 0, and drop that view. This is from reading only.
-- A column of 1 and 0 under a heading such as `is_train` [is not read as a split](check-of-the-known-faults.md#what-is-left).
-- `tests.stored.make` gives every release `scans.window = "own"`, which 0.4.0 and earlier releases do not know.
 - `test_a_small_site_is_not_passed_over_where_each_server_holds_one_step` watches steps that are turned away, and none is any more.

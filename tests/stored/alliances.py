@@ -51,7 +51,7 @@ class Alliance(contextlib.ExitStack):
             path = self.kit(name) / "config" / f"{name}.toml"
             path.write_text(path.read_text().replace("0.0.0.0", host))
         self.take_free_ports()
-        if self.asker.program == Asker(self.home).program:  # no earlier release knows that window
+        if self.asker.knows_own_window:
             self.name_the_window()
 
     def take_free_ports(self) -> None:

@@ -111,6 +111,12 @@ class Asker:
         assert "Traceback" not in done.stderr, done.stderr
         return done
 
+    @property
+    def knows_own_window(self) -> bool:
+        """Releases before 0.5.0 lack `scans.window = "own"`, and read TIFF files so unasked."""
+        release = self.run("--version").stdout.split()[1]
+        return tuple(map(int, release.split(".")[:2])) >= (0, 5)
+
     def answer(self, question: str, folder: str, *options: str) -> Any:
         return getattr(self, question.replace("-", "_"))(folder, *options)
 

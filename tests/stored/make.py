@@ -47,7 +47,7 @@ def stand_in(asker: Asker) -> list[str]:
 
 
 def network(asker: Asker) -> list[str]:
-    job = projects.job("epochs = 3", "[training]\nkeep_best = true", projects.SCANS)
+    job = projects.job("epochs = 3", "[training]\nkeep_best = true", _scans(asker))
     (asker.home / "job.toml").write_text(job)
     asker.run("run", "job.toml", "--dir", "run")
     held_out = (f"held-out run --hospital {site}" for site in SITES)
@@ -56,7 +56,7 @@ def network(asker: Asker) -> list[str]:
 
 def interrupted(asker: Asker) -> list[str]:
     """All its processes are killed some steps after a snapshot."""
-    tables = '[training]\noptimiser = "adam"', "[privacy]\nlabel_epsilon = 4.0", projects.SCANS
+    tables = '[training]\noptimiser = "adam"', "[privacy]\nlabel_epsilon = 4.0", _scans(asker)
     slowly = '[[pace]]\ntarget = "hospital-*"\nrtt_ms = 300'
     (asker.home / "job.toml").write_text(projects.job("epochs = 12", *tables, slowly))
     history = asker.home / "run" / "history" / f"{SITES[1]}.jsonl"
@@ -76,7 +76,7 @@ def interrupted(asker: Asker) -> list[str]:
 
 
 def pruned(asker: Asker) -> list[str]:
-    tables = '[training]\noptimiser = "sgd"', "[disks]\nmirror = true", projects.SCANS
+    tables = '[training]\noptimiser = "sgd"', "[disks]\nmirror = true", _scans(asker)
     snapshot = '[[event]]\nat = 0.4\naction = "snapshot"'
     job = projects.job("epochs = 8", *tables, snapshot, network='cut = "int8"')
     (asker.home / "job.toml").write_text(job)
@@ -86,7 +86,7 @@ def pruned(asker: Asker) -> list[str]:
 
 
 def one_model(asker: Asker) -> list[str]:
-    job = projects.job("epochs = 3", projects.SCANS, network="one_model = true")
+    job = projects.job("epochs = 3", _scans(asker), network="one_model = true")
     (asker.home / "job.toml").write_text(job)
     asker.run("run", "job.toml", "--dir", "run")
     return [*_about_a_run(SITES[0]), "export run", "pt2-scores run"]
@@ -96,7 +96,7 @@ def probabilities(asker: Asker) -> list[str]:
     """Its head ends with Softmax. 0.3.0 settled that wrongly, so its folder records no results."""
     (asker.home / "code" / "tiny.py").write_text(projects.NETWORK_OF_PROBABILITIES)
     projects.write_classes(asker.home)
-    job = projects.job("epochs = 30", projects.SCANS, findings='"clear", "effusion"')
+    job = projects.job("epochs = 30", _scans(asker), findings='"clear", "effusion"')
     (asker.home / "job.toml").write_text(job)
     asker.run("run", "job.toml", "--dir", "run")
     return _about_a_run(SITES[0])
@@ -149,6 +149,10 @@ def kits(asker: Asker) -> list[str]:
         f"export alliance/jobs/third --hospital {SITES[1]}",
         f"whole-model {third} alliance/jobs/third {SITES[1]}",
     ]
+
+
+def _scans(asker: Asker) -> str:
+    return projects.SCANS if asker.knows_own_window else projects.BARE_SCANS
 
 
 def _about_a_run(site: str) -> list[str]:

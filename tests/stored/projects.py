@@ -49,7 +49,8 @@ def build(setting):
 _STUDIES = dict(zip(SITES, (40, 56), strict=True))
 _SUFFIXES = ".png", ".dcm", ".jpg", ".tif", ".nii.gz"
 FROZEN = "[training]", *(f"{part}_learning_rate = 0" for part in ("bottom", "trunk", "head"))
-SCANS = '[scans]\nfolder = "scans/{hospital}"\nwindow = "own"'  # for the TIFF files among them
+BARE_SCANS = '[scans]\nfolder = "scans/{hospital}"'
+SCANS = f'{BARE_SCANS}\nwindow = "own"'  # for the TIFF files among them
 
 
 def job(*lines: str, network: str = "", findings: str = '"effusion", "mass"') -> str:
