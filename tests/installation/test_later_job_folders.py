@@ -14,7 +14,6 @@ from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError
 from splitledger.learning.network.approval import require_code_in
 from splitledger.learning.network.user_code import code_digest
-from tests.clusters import splitledger
 
 
 def later_job(kit: Path, job: Job, policies: dict[str, Policy | None]) -> RunFolder:
@@ -27,12 +26,6 @@ def later_job(kit: Path, job: Job, policies: dict[str, Policy | None]) -> RunFol
         node = NodeConfig(name=name, run="170d3f6d", servers={"trunk-0": "a:1"}, **paths)
         write_toml(folder.node_file(name), replace(node, policy=policy))
     return folder
-
-
-def test_admit_says_that_only_the_first_job_takes_a_newcomer(tmp_path: Path) -> None:
-    folder = later_job(tmp_path, Job(studies=(64,)), {"operator": None})
-    said = splitledger("admit", folder.root, "hospital-1", status=2).stderr
-    assert "only the first job can admit" in said and "`admitted`" not in said
 
 
 @pytest.mark.parametrize(

@@ -12,7 +12,7 @@ from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.names import name_problem
 from splitledger.config.node import role_of
 from splitledger.config.timing import MIRRORS_PATIENCE_S
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import numerics
 from splitledger.monitoring.escaping import one_line
 
@@ -75,9 +75,10 @@ def admit(
         ),
     ] = None,
 ) -> None:
-    """Add a new hospital to the run. The run lasts until that hospital has trained all epochs."""
+    """Add a hospital to a running job. The job lasts until that hospital has trained all epochs."""
     from splitledger.cluster.new_nodes import check_hospital
     from splitledger.data.medmnist import check_turn
+    from splitledger.jobs import leaving, newcomers
     from splitledger.operations import orders
     from splitledger.operations.operator import Operator
     from splitledger.operations.provision import provisioned_studies
@@ -85,10 +86,24 @@ def admit(
     folder = RunFolder(root)
     if problem := name_problem(hospital):
         raise BadInputError(problem)
-    if not folder.is_on_one_machine:
-        studies = provisioned_studies(folder, hospital, studies)
-        if (job := folder.node(OPERATOR).own_job()).data.npz:
-            check_turn(job, orders.give(folder, Operator.newest).studies_by_hospital, hospital)
+    if copy := asyncio.run(leaving.installation_of(folder, must_ask=True)):
+        if is_first := (run := folder.run_id()) == copy.config.run:
+            studies = provisioned_studies(folder, hospital, studies)
+        else:
+            enrolled_with = newcomers.studies_of(copy, hospital)
+            studies = studies or enrolled_with
+        status = orders.give(folder, orders.require_room_for, hospital)
+        if is_first and (job := folder.node(OPERATOR).own_job()).data.npz:
+            check_turn(job, status.studies_by_hospital, hospital)
+        # A kit is the approval of the first job, so only other sites can hold that one up.
+        is_new = hospital not in status.studies_by_hospital
+        if not is_first or (is_new and copy.queue.asking - {hospital}):
+            if is_new and (status.stopped or not status.steps_left):
+                raise FatalError("The job has no steps left. Submit a job that starts from it.")
+            invited = asyncio.run(newcomers.invite(copy, run, hospital, studies))
+            waits = [*newcomers.described(copy.queue, invited)]
+            print(*(waits if hospital in invited.newcomers else [f"{hospital} joins."]), sep="\n")
+            return
     elif studies is None:
         raise BadInputError(f"Say how many studies {hospital} has, with `--studies`.")
     else:

@@ -87,11 +87,21 @@ def approve(
         str | None,
         typer.Option(help="Approve only if the job's code has this digest.", metavar="DIGEST"),
     ] = None,
+    newcomer: Annotated[
+        str | None,
+        typer.Option(help="Instead, let this hospital join the job.", metavar="HOSPITAL"),
+    ] = None,
 ) -> None:
     """At a hospital: allow a job to run its code on this hospital's studies."""
-    from splitledger.jobs import commands
+    from splitledger.jobs import commands, newcomers
 
     copy = commands.open_copy(kit, "hospital", "approve a job")
+    if newcomer is not None:
+        if code:
+            raise BadInputError("Give `--code` or `--newcomer`, not both.")
+        asyncio.run(newcomers.welcome(copy, name, newcomer))
+        print(f"{copy.config.name} has approved {newcomer} for job {name}.")
+        return
     job = asyncio.run(commands.approve(copy, name, code))
     its_code = f", whose code has the digest {job.plan.code}" if job.plan.code else ""
     print(f"{copy.config.name} has approved job {name}{its_code}.")
@@ -111,6 +121,15 @@ def decline(kit: Kit, name: Name) -> None:
             "The job had already ended. `serve` will no longer rebuild or score this hospital's "
             "model of that job, so keep a mirror or a backup if you need the model."
         )
+
+
+@app.command(rich_help_panel=_PANEL)
+def move(kit: Kit) -> None:
+    """At a hospital that has stopped: get its kit ready to be copied to a new machine."""
+    from splitledger.jobs import commands, moving
+
+    asyncio.run(moving.hand_over(commands.open_copy(kit, "hospital", "be moved")))
+    print("Copy the kit and the scans now, and start only the copy.")
 
 
 @app.command(rich_help_panel=_PANEL)

@@ -81,6 +81,12 @@ class Policy(Section, frozen=True, kw_only=True):
     """Says that `credentials/` is backed up after each approval, so that a job with `[start]` needs
     no mirror."""
 
+    # Makes a hospital that joins a running job wait for this site's approval. The gain was not
+    # measured. It is off because an absent site then holds every newcomer up. Turn it on if the
+    # site's agreement names the other sites. See journal/newcomers.md.
+    ask_about_newcomers: bool = False
+    """Lets a hospital join one of this hospital's running jobs only after `approve --newcomer`."""
+
     # Tells the alliance the mean held-out score, which then helps to choose the best epoch. The
     # gain of one more site's score was not measured. It is off because each score tells a hostile
     # server something of the held-out labels. Turn it on if the job keeps its best epoch, and the

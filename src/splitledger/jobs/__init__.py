@@ -37,5 +37,8 @@ For the commands:
     final_orders.py     what an operator must order again if the servers have lost it
     stops.py            how `stop` becomes one of those orders
     offers.py           from a job file to what the sites are offered
+    newcomers.py        how a hospital joins a job that is running
+    moving.py           how a hospital hands over to a new machine
+    drop.py             how a hospital drops patients
     leaving.py          how a trunk server leaves all the jobs
 """

@@ -227,7 +227,7 @@ async def look(
     async with up_to_date(copy, needs_the_ledger=False) as contacts:
         own = copy.config.name
         for job in [job_named(copy, name)] if name else copy.queue.jobs:
-            if not job.is_first and (role_of(own) == "operator" or own in job.job.hospitals):
+            if not job.is_first and (role_of(own) == "operator" or job.is_offered_to(own)):
                 lay_out(copy, job)
                 if not (name or role_of(own) == "operator" or job.is_approved_by(own)):
                     continue  # offers may be many, so a site fetches only what it asks to see
@@ -398,6 +398,8 @@ async def approve(copy: QueueReplica, name: str, digest: str | None) -> Queued:
             if not job.is_over and job.job.privacy.label_epsilon and job.job.data.findings:
                 await asyncio.to_thread(_require_labels_understood, copy, job)
         require_a_voice(copy)  # as the site goes by what it has recorded
+        if word := consent.word_on_newcomers(copy):  # first, as the job may begin without `serve`
+            await say(copy, contacts, word)
         copy.record(approval := consent.answer(copy, job, "approved"))
         await say(copy, contacts, approval)
         copy.approval_mark(job.run).make()
@@ -456,7 +458,13 @@ async def decline(copy: QueueReplica, name: str) -> Queued:
         await _have_it_held(copy, contacts, notice := copy.sign(withdrawal))
         contacts.current.clear()  # as only what they say from now on shows that the ledger has it
         is_confirmed = await contacts.confirm() and contacts.are_two_current
-        if not is_confirmed or copy.queue.would_count(notice):
+        is_unsure = not is_confirmed or copy.queue.would_count(notice)
+        if is_unsure and copy.move_note.exists():
+            raise FatalError(
+                "The answer is recorded here, but the ledger did not answer, and a copy of this "
+                "kit that has been moved may not hear of it. Run the command in that copy too."
+            )
+        if is_unsure:
             log.warning(
                 "The ledger did not answer, so trunk servers hold this answer until it does. If "
                 "you restore this kit or its disk before then, run the command again."
@@ -476,7 +484,7 @@ async def _have_it_held(copy: QueueReplica, contacts: Contacts, withdrawal: Noti
 
 
 def _offered(copy: QueueReplica, name: str) -> Queued:
-    if copy.config.name not in (job := job_named(copy, name)).job.hospitals:
+    if not (job := job_named(copy, name)).is_offered_to(copy.config.name):
         raise BadInputError(f"Job {name} is not offered to {copy.config.name}. It needs no answer.")
     return job
 
@@ -486,7 +494,7 @@ async def leave_out(copy: QueueReplica, name: str, sites: list[str]) -> list[str
     async with up_to_date(copy) as contacts:
         if (job := job_named(copy, name)).has_final_snapshot:
             raise BadInputError(f"Job {name} has ended, so nobody can be left out of it.")
-        if strangers := [site for site in sites if site not in job.job.hospitals]:
+        if strangers := [site for site in sites if not job.is_offered_to(site)]:
             raise BadInputError(f"Job {name} has no site {strangers[0]}. Check the name.")
         sites = sites or [*job.unanswered, *sorted(job.left_out)]
         if sites and not await _has_a_site_but(copy, job, sites):

@@ -26,9 +26,9 @@ from splitledger.hospital import gate, origins
 from splitledger.identity.credentials import write_private
 from splitledger.jobs import code
 from splitledger.jobs.contacts import Contacts
-from splitledger.jobs.folders import folder_of, has_mirror_apart, lay_out
+from splitledger.jobs.folders import folder_of, has_mirror_apart, lay_out, policy_of
 from splitledger.jobs.queue_replica import QueueReplica
-from splitledger.protocol.notices import Answer
+from splitledger.protocol.notices import Answer, Asks
 from splitledger.protocol.queue import Queued
 from splitledger.storage.files import read_line, with_checksum
 
@@ -48,6 +48,14 @@ def turn_to_answer(copy: QueueReplica, waits: bool = True) -> Iterator[None]:
     with filelock.FileLock(copy.kit.queue / "answering", timeout=-1 if waits else 0):
         copy.read_again()
         yield
+
+
+def word_on_newcomers(copy: QueueReplica) -> Asks | None:
+    """Returns what the queue has yet to hear of `policy.ask_about_newcomers`."""
+    queue, site = copy.queue, copy.config.name
+    if (asks := policy_of(copy).ask_about_newcomers) == (site in queue.asking):
+        return None
+    return Asks(copy.config.run, queue.asks[site].turn + 1 if site in queue.asks else 0, asks)
 
 
 def require_acceptable(copy: QueueReplica, job: Queued, policy: Policy) -> None:
@@ -270,10 +278,11 @@ def approved_jobs(copy: QueueReplica) -> list[Queued]:
         if name in job.job.founding or not (
             job.ended and job.has_final_snapshot and job.ended.known
         ):
-            return name in job.job.hospitals
-        return name in job.ended.known or copy.config.history_path.exists()
+            return job.is_offered_to(name)
+        history = (copy.config if job.is_first else lay_out(copy, job)).history_path
+        return name in job.ended.known or history.exists()
 
-    jobs = {job.run: job for job in copy.known_jobs if was_in(job) and job.is_approved_by(name)}
+    jobs = {job.run: job for job in copy.known_jobs if job.is_approved_by(name) and was_in(job)}
     forgotten = (plan for plan in gate.spent_plans(copy.credentials) if plan.run not in jobs)
     return [*jobs.values(), *(Queued(of.run, of.job, of, approved={name}) for of in forgotten)]
 
@@ -286,7 +295,8 @@ def may_have_run(copy: QueueReplica, job: Queued) -> bool:
     if job.is_first:
         was_absent = _was_never_in_first(copy)
     else:
-        was_absent = job.stays_away(name) and name not in job.had_a_turn
+        is_outside = job.stays_away(name) or (name in job.invited and name not in job.entered)
+        was_absent = is_outside and name not in job.had_a_turn
     return (job.has_begun and not was_absent) or lay_out(copy, job).history_path.exists()
 
 

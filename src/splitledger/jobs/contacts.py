@@ -43,9 +43,8 @@ from splitledger.protocol.notices import (
     Answer,
     Notice,
     Plan,
-    Serving,
     SiteNotice,
-    SiteReport,
+    SiteStatement,
     Statement,
 )
 from splitledger.protocol.ports import Channel, LinkError
@@ -108,7 +107,8 @@ class Contacts(contextlib.ExitStack):
     @property
     def may_lack_a_withdrawal(self) -> bool:
         """Whether this hospital may have lost one that only a silent server and a liar hold."""
-        return bool(self._egress and self.silent) and self._copy.may_be_restored
+        is_in_doubt = bool(self._egress and self.silent) and self._copy.may_be_restored
+        return is_in_doubt and not (self.has_heard_all and self._copy.is_handed_over)
 
     @property
     def awaited(self) -> str:
@@ -317,7 +317,7 @@ class Contacts(contextlib.ExitStack):
 
 def _outgoing(opening: Opening) -> AskQueue | AskRevoked | FetchCode | SiteNotice:
     if isinstance(opening, Notice):
-        assert isinstance(opening.statement, Answer | SiteReport | Serving)
+        assert isinstance(opening.statement, SiteStatement)
         return SiteNotice(opening.statement, opening.certificate, opening.proof)
     assert not isinstance(opening, StoreCode | AskEarlier | LookAround)
     return opening

@@ -179,7 +179,7 @@ def _node_file(copy: QueueReplica, job: Queued, plan: Plan, folder: RunFolder) -
         egress=beside(own.egress, _UP.egress(name)),
         mirror=own.mirror and from_here(own.mirror),
         servers=_servers_of(copy, job, plan),
-        admitted={},
+        admitted={} if role_of(name) == "trunk" else _admitted(job, name),
         own_mark=None,
         scans=None,
     )
@@ -194,6 +194,11 @@ def _node_file(copy: QueueReplica, job: Queued, plan: Plan, folder: RunFolder) -
     kits = os.path.relpath(copy.node_file, here)
     policy = replace(policy, model_code=approved)
     return replace(config, policy=policy, policy_from=kits, proxy=None)  # which has a password
+
+
+def _admitted(job: Queued, name: str) -> dict[str, int]:
+    """A newcomer reviews the job, and counts its studies for it, before it has entered."""
+    return {site: job.invited[site] for site in (*job.entered, name) if site in job.invited}
 
 
 def _servers_of(copy: QueueReplica, job: Queued, plan: Plan) -> dict[str, str]:

@@ -236,7 +236,7 @@ class QueueApi:
         if job is None or job.is_first or job.is_removed:
             raise DeclinedError("not-found")
         folder, role = folder_of(self._copy, job).code, role_of(channel.peer)
-        is_stranger = role == "hospital" and channel.peer not in job.job.hospitals
+        is_stranger = role == "hospital" and not job.is_offered_to(channel.peer)
         if isinstance(request, StoreCode) and role == "operator":
             await code.receive(channel, job.plan, folder)
             await channel.send(Done())

@@ -26,7 +26,7 @@ from splitledger.protocol.machines import Machines
 from splitledger.protocol.notices import Answer, Notice, Serving, Statement, signed
 from splitledger.protocol.queue import Queued
 from splitledger.protocol.steps import private_digest
-from splitledger.storage.files import make_folder
+from splitledger.storage.files import make_folder, read_line, with_checksum, write_durably
 from splitledger.storage.queue_log import QueueLog, has_a_queue
 
 
@@ -174,6 +174,23 @@ class QueueReplica(QueueLog):
     def may_be_restored(self) -> bool:
         """Whether the kit may be from a backup. One with no mark is new, unless it has answered."""
         return not self.mark.is_intact and (self.mark.was_made or bool(self.answers.plans))
+
+    @property
+    def move_note(self) -> Path:
+        return self.kit.queue / "moving"
+
+    def hand_over(self) -> None:
+        """Notes that this kit has all the hospital's answers, for a copy of it to go by."""
+        write_durably(self.move_note, with_checksum(self._starts_so_far()), is_shared=True)
+
+    @property
+    def is_handed_over(self) -> bool:
+        """It is void once any copy has started since, so a backup of the note is of no use."""
+        return read_line(self.move_note) == self._starts_so_far()
+
+    def _starts_so_far(self) -> bytes:
+        starts = sorted(each.process for each in self.servings)
+        return private_digest(self.credentials.secret(), encode(("moving", starts))).hex().encode()
 
     def approval_mark(self, run: str) -> Mark:
         """Returns the mark that is intact if `approve` was given since the kit's last restore."""

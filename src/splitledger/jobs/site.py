@@ -61,6 +61,7 @@ class Site(Node):
         self._unasked: set[str] = set()  # runs that are as last checked, while no server answers
         self._allowed_pruning: dict[str, bool] = {}  # by run: without a mirror, when last seen
         self._sealing = asyncio.Lock()  # as `start` also seals before it exits
+        self._policy_told: object = None  # how it stood when the queue last agreed with it
         self._twins = Twins(copy, contacts)
         self._last_outcomes: dict[str, str] = {}  # the kind, of each job's last process
 
@@ -116,7 +117,7 @@ class Site(Node):
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
         talking = self._contacts.keep_comparing, self._twins.announce, self._hand_in_answers
         upkeep = self._note_addresses, self._check_mirrors, self._seal_models, self._renew_waivers
-        answering = self._answer, self._tell_of_retirements
+        answering = self._answer, self._tell_of_retirements, self._see_to_newcomers
         return [*super()._chores(), *talking, *answering, *upkeep]
 
     async def _note_addresses(self) -> None:
@@ -161,7 +162,7 @@ class Site(Node):
         """Offers may be many. A person who reviews one fetches its code with `jobs`."""
         if self._name in job.had_a_turn and job.is_approved_by(self._name):
             return not job.is_removed  # as `export` needs it, however the job has ended
-        if self._name not in job.job.hospitals or job.is_over or job.stays_away(self._name):
+        if not job.is_offered_to(self._name) or job.is_over or job.stays_away(self._name):
             return False
         is_approved = job.is_approved_by(self._name)
         return is_approved or consent.may_approve(self._copy, job, policy_of(self._copy))
@@ -335,6 +336,24 @@ class Site(Node):
             if self._name in job.retired:
                 self._tell(f"retirement from {job.run}", f"has been retired from job {job.name}")
 
+    async def _see_to_newcomers(self) -> None:
+        queue = self._copy.queue
+        for job in queue.open:
+            for site in (each for each in job.newcomers if each != self._name):
+                if self._name in job.awaited_for(site, queue.asking):
+                    command = f"`splitledger approve KIT {job.name} --newcomer {site}`"
+                    words = f"{site} can join job {job.name} only if this site runs {command}"
+                    self._tell(f"{site} in {job.run}", words)
+        stamp = consent.stamp_of_policy(self._copy), self._name in queue.asking
+        if self._contacts.current and stamp != self._policy_told:
+            with contextlib.suppress(BadInputError):  # of which its process tells
+                word = consent.word_on_newcomers(self._copy)
+                # Half a node file must not let a newcomer in.
+                if word and await consent.stays_unedited(self._copy, stamp[0]):
+                    await self._contacts.say(word)
+                self._policy_told = None if word else stamp
+        await asyncio.sleep(2 * LOOK_S)
+
     async def _say(self, duty: Duty, says: Literal["running", "failing", "done"]) -> bool:
         """Returns whether the queue has heard it, or need not."""
         job = self._job(duty)
@@ -449,7 +468,7 @@ class Site(Node):
         from splitledger.jobs.models import seal_start  # which a server must not import
 
         for job in (known := self._copy.queue).jobs:
-            if self._name not in job.unanswered or job.is_over:
+            if not job.awaits_the_answer_of(self._name):
                 continue
             words = (
                 f"job {job.name} waits for this site's answer: see `splitledger jobs KIT "

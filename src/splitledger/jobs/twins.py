@@ -136,3 +136,5 @@ class Twins:
             if self._copy.queue.servings.get(key) != (own := self.serving()):
                 await self._contacts.say(own)
                 await asyncio.sleep(LOOK_S)
+            else:
+                self._copy.move_note.unlink(missing_ok=True)  # which the queue has now made void

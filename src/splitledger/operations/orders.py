@@ -125,9 +125,7 @@ async def stop(operator: Operator) -> Status:
     )
 
 
-async def admit(operator: Operator, hospital: str, studies: int) -> None:
-    if problem := name_problem(hospital):  # the log would ignore it, and this would wait in vain
-        raise BadInputError(problem)
+async def require_room_for(operator: Operator, hospital: str) -> Status:
     before = await operator.newest()
     is_alone = len(before.roster.at("added", "serving", "draining")) == 1
     if is_alone and before.holds_one_step and hospital not in before.studies_by_hospital:
@@ -135,6 +133,13 @@ async def admit(operator: Operator, hospital: str, studies: int) -> None:
             "The only trunk server has memory for one step at a time, so the hospitals would wait "
             "for each other. First run `splitledger add-server`, or raise `trunk_memory_mib`."
         )
+    return before
+
+
+async def admit(operator: Operator, hospital: str, studies: int) -> None:
+    if problem := name_problem(hospital):  # the log would ignore it, and this would wait in vain
+        raise BadInputError(problem)
+    await require_room_for(operator, hospital)
     after = await operator.propose(
         Admit(hospital, studies),
         lambda now: hospital in now.studies_by_hospital or now.stopped or not now.steps_left,

@@ -112,11 +112,6 @@ def zones_for(folder: RunFolder, zone_by_node: dict[str, str]) -> Zones:
 
 def provisioned_studies(folder: RunFolder, hospital: str, expected: int | None) -> int:
     """How many studies the kit of a hospital was made for."""
-    if folder.authorities.parent != folder.root:
-        raise BadInputError(
-            f"{folder.root} is a later job's folder, and only the first job can admit a hospital. "
-            f"Name {hospital} in `studies` of a new job, which may `[start]` from this one."
-        )
     job = folder.job().grown(folder.node(OPERATOR).admitted)
     if hospital not in job.hospitals or expected not in (None, job.studies_of(hospital)):
         raise BadInputError(

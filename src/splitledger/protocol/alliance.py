@@ -27,6 +27,7 @@ from splitledger.protocol.generations import UNCUT
 from splitledger.protocol.notices import (
     Adopted,
     Answer,
+    Asks,
     Cancelled,
     Close,
     Dismissed,
@@ -35,6 +36,7 @@ from splitledger.protocol.notices import (
     Grown,
     Holder,
     Imported,
+    Invited,
     Kept,
     LeftOut,
     Notice,
@@ -50,6 +52,7 @@ from splitledger.protocol.notices import (
     SiteReport,
     Statement,
     StopAt,
+    Welcomed,
     ZonesNamed,
     decode_notice,
     ends_turn,
@@ -61,6 +64,7 @@ from splitledger.protocol.turns import FIRST_TURN, Turn
 # Each of these bounds what one certificate can make every node keep.
 MOST_OFFERS = 200  # not counting the jobs that have been removed
 MOST_LEFT_OUT = 1000  # of the first job, whose hospitals no node knows for sure
+MOST_INVITED = 1000  # to one job
 MOST_NOTICES = 20_000
 MOST_BYTES = 1 << 28
 MOST_NOTICE_BYTES = 1 << 19
@@ -90,6 +94,7 @@ class Alliance:
         self.first, self.by_run = first, {first_run: first}
         self.jobs = [first]  # in the order of their latest offers
         self.servings: dict[tuple[str, int], Serving] = {}  # by site and serial number
+        self.asks: dict[str, Asks] = {}  # the last, by site
         self.enrolled: dict[str, str] = {}
         self.zones, self._zoned_by = NO_ZONES, ""
         self.gone, self.leaving, self.dismissals = set[str](), set[str](), 0
@@ -124,6 +129,15 @@ class Alliance:
         """The jobs that could be opened now."""
         opened = self.open
         return [job for job in self.in_line if not any(map(job.excludes, opened))]
+
+    @property
+    def asking(self) -> set[str]:
+        """The sites whose approval a newcomer to their jobs needs."""
+        return {site for site, said in self.asks.items() if said.asks}
+
+    def is_busy(self, site: str, but_for: Queued) -> bool:
+        """The first job runs alone, so what only a node's own file says of it has no say here."""
+        return any(job.holds(site) for job in self.open if job.run != but_for.run)
 
     @property
     def planned(self) -> dict[str, str]:
@@ -184,6 +198,12 @@ class Alliance:
                 return job.attempt >= attempt or not (job.is_over or job.is_cancelled)
             case LeftOut(site=site):
                 return site in job.left_out
+            case Invited(site=site, studies=studies):
+                return job.invited.get(site) == studies
+            case Asks(asks=asks):
+                return (author in self.asking) == asks
+            case Welcomed(newcomer=place):
+                return any((author, each) in job.welcomed for each in [*job.invited][place:][:1])
             case Cancelled():
                 return job.is_cancelled or job.is_over
             case StopAt(saved=saved):
@@ -245,10 +265,17 @@ class Alliance:
             return False
         if isinstance(statement, LeftOut | Answer | SiteReport):
             site = statement.site if isinstance(statement, LeftOut) else signer.name
-            return site in job.job.hospitals if job.knows_its_sites else is_hospital(site)
+            return job.is_offered_to(site) if job.knows_its_sites else is_hospital(site)
+        if isinstance(statement, Invited):
+            return _may_join(job, statement)
+        if isinstance(statement, Welcomed):
+            is_its_site = not job.knows_its_sites or signer.name in job.job.hospitals
+            return is_its_site and statement.newcomer < len(job.invited)
         if isinstance(statement, Retirements):
             return job.knows_its_sites and {*statement.sites} <= {*job.job.hospitals}
-        is_general = isinstance(statement, Dismissed | Serving | Enrolled | ZonesNamed | Revoke)
+        is_general = isinstance(
+            statement, Dismissed | Asks | Serving | Enrolled | ZonesNamed | Revoke
+        )
         return job.is_first or not is_general
 
     def _is_a_job(self, offer: Offer) -> bool:
@@ -272,6 +299,13 @@ class Alliance:
             case LeftOut(site=site):
                 has_room = len(job.left_out) < MOST_LEFT_OUT or site in job.job.founding
                 return site not in job.left_out and has_room and not job.has_final_snapshot
+            case Invited(site=site):
+                is_new = site not in job.invited and len(job.invited) < MOST_INVITED
+                return is_new and job.is_open and not (job.is_cancelled or job.finished)
+            case Asks(turn=turn):
+                return turn == (self.asks[name].turn + 1 if name in self.asks else 0)
+            case Welcomed():
+                return not self.is_in_force(statement, name)
             case Cancelled():
                 return not (job.is_cancelled or job.is_over)
             case StopAt(saved=saved):
@@ -333,6 +367,12 @@ class Alliance:
             case LeftOut():
                 job.left_out.add(statement.site)
                 self._left_out[signer.serial].append(statement)
+            case Invited():
+                job.invited[statement.site] = statement.studies
+            case Asks():
+                self.asks[name] = statement
+            case Welcomed():
+                job.welcomed.add((name, [*job.invited][statement.newcomer]))
             case Cancelled():
                 job.is_cancelled = True
             case StopAt():
@@ -386,9 +426,19 @@ class Alliance:
                 job.turns, job.waits_until_kept = [], False
             case Imported():
                 self._import(statement)
-        if isinstance(statement, Open | Answer | Revoke):
+        if self._let_newcomers_in() or isinstance(statement, Open | Answer | Revoke):
             for each in self.open:
                 each.note_sites()
+
+    def _let_newcomers_in(self) -> bool:
+        """Any notice may be the last that one has waited for. Returns whether one has entered."""
+        has_grown = False
+        for job in (each for each in self.jobs if each.invited and each.is_open):
+            for site in () if job.is_cancelled or job.finished else job.newcomers:
+                if not (job.awaited_for(site, self.asking) or self.is_busy(site, but_for=job)):
+                    job.let_in(site)
+                    has_grown = True
+        return has_grown
 
     def _offer(self, offer: Offer, serial: int) -> None:
         if not (job := self.by_run.get(offer.run)):
@@ -448,7 +498,7 @@ class Alliance:
         said = [(notice.statement, signer) for notice, signer in signed if signer]
         said.sort(key=lambda each: (not isinstance(each[0], Offer), _rank_of(each[0])))
         for statement, signer in said:
-            is_old = not isinstance(statement, Open | Close | Kept | Imported)
+            is_old = not isinstance(statement, Open | Close | Kept | Imported | Invited)
             if is_old and self._is_sound(statement, signer):
                 job = self.by_run.get(statement.run)
                 is_of_an_attempt = isinstance(statement, Cancelled | SiteReport | ServerReport)
@@ -472,6 +522,16 @@ def chain_after(chain: bytes, records: Iterable[Record]) -> bytes:
     for record in records:
         chain = next_chain_hash(chain, encode(record))
     return chain
+
+
+def _may_join(job: Queued, invited: Invited) -> bool:
+    """Each node may know other sites of the first job, so those are left to its log."""
+    if not is_hospital(invited.site) or not job.knows_its_sites:
+        return is_hospital(invited.site)
+    with contextlib.suppress(ValueError):
+        job.job.grown(job.invited | {invited.site: invited.studies})
+        return invited.site not in job.job.founding
+    return False
 
 
 def _rank_of(statement: Statement) -> tuple[int, ...]:

@@ -24,7 +24,7 @@ from msgspec.structs import replace
 
 from splitledger.config.timing import AWAY_S, QUEUE_HOLD_S, SCORING_S, STOPPING_S, STUCK_S
 from splitledger.protocol.alliance import Alliance
-from splitledger.protocol.entries import Add, Order, Retire, Stop, StopWaiting
+from splitledger.protocol.entries import Add, Admit, Order, Retire, Stop, StopWaiting
 from splitledger.protocol.limits import rests_of
 from splitledger.protocol.messages import Status
 from splitledger.protocol.notices import MOST_WORDS, Close, Finished, Grown, Retirements, Statement
@@ -169,6 +169,9 @@ class _Case:
             return orders
         if not (status.finished or self._has_no_site(status)):
             orders += [Retire(site) for site in _unretired(status) if job.stays_away(site)]
+        if status.steps_left and not status.stopped:  # one at a time, as their order counts
+            new = [site for site in job.entered if site not in status.saved_by_hospital]
+            orders += [Admit(site, job.invited[site]) for site in new[:1]]
         gone = self._look.queue.gone.intersection(status.roster.at("added", "serving", "draining"))
         orders += [Retire(server) for server in sorted(gone) if status.roster.may_retire(server)]
         is_short = bool(status.steps_left or status.stopped) and not status.finished

@@ -99,6 +99,14 @@ class LeftOut(Tagged, frozen=True):
     site: str
 
 
+class Invited(Tagged, frozen=True):
+    """A site that the job's plan does not name may join it: see `Queued.awaited_for`."""
+
+    run: RunId
+    site: str
+    studies: Annotated[int, msgspec.Meta(ge=1, le=10**9)]
+
+
 class Cancelled(Tagged, frozen=True):
     run: RunId
     attempt: Count
@@ -154,6 +162,19 @@ class SiteReport(Tagged, frozen=True):
     attempt: Count
     turn: Count
     says: Literal["running", "failing", "done"]
+
+
+class Asks(Tagged, frozen=True):
+    """Whether a newcomer to this site's jobs needs its approval. `run` is the first job's."""
+
+    run: RunId
+    turn: Count  # one more than that of its last
+    asks: bool
+
+
+class Welcomed(Tagged, frozen=True):
+    run: RunId
+    newcomer: Count  # its place among those who were invited, from 0
 
 
 class Serving(Tagged, frozen=True):
@@ -289,12 +310,15 @@ class Imported(Tagged, frozen=True):
 Statement = (
     Offer
     | LeftOut
+    | Invited
     | Cancelled
     | StopAt
     | Removed
     | Dismissed
     | Answer
     | SiteReport
+    | Asks
+    | Welcomed
     | Serving
     | Enrolled
     | ZonesNamed
@@ -309,10 +333,11 @@ Statement = (
     | Kept
     | Imported
 )
+SiteStatement = Answer | SiteReport | Asks | Welcomed | Serving
 
 _MAY_SAY: dict[str, tuple[type[Statement], ...]] = {
-    "operator": (Offer, LeftOut, Cancelled, StopAt, Removed, Dismissed),
-    "hospital": (Answer, SiteReport, Serving),
+    "operator": (Offer, LeftOut, Invited, Cancelled, StopAt, Removed, Dismissed),
+    "hospital": (Answer, SiteReport, Asks, Welcomed, Serving),
     "trunk": (
         Enrolled,
         ZonesNamed,
@@ -339,7 +364,7 @@ class Notice(Tagged, frozen=True):
 class SiteNotice(Tagged, frozen=True):
     """A `Notice` in the form that a hospital's boundary lets out."""
 
-    statement: Answer | SiteReport | Serving
+    statement: SiteStatement
     certificate: Certificate
     proof: Proof
 

@@ -1,9 +1,11 @@
 """How one job stands in the queue. `alliance.py` reads the notices that change that.
 
 Who takes part is decided for good in the job's own log: a job is planned for all the sites that it
-was offered to, and the log retires those that stay away.
+was offered to, and the log retires those that stay away. A *newcomer* is invited later. It *enters*
+once nobody's word is awaited and it is in no other open job, and the servers then admit it.
 """
 
+from collections.abc import Set
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -42,6 +44,9 @@ class Queued:
     declined: set[str] = field(default_factory=set)
     left_out: set[str] = field(default_factory=set)
     doubted: set[str] = field(default_factory=set)  # those of them that a revoked key left out
+    invited: dict[str, int] = field(default_factory=dict)  # the newcomers, with their studies
+    welcomed: set[tuple[str, str]] = field(default_factory=set)  # a site, and a newcomer
+    entered: list[str] = field(default_factory=list)  # in the order in which the log must admit
     is_cancelled: bool = False
     stops: dict[int, int] = field(default_factory=dict)  # each `StopAt`, by its signer's serial
     is_removed: bool = False
@@ -83,6 +88,33 @@ class Queued:
     def knows_its_sites(self) -> bool:
         """Whether its offer names them all. Otherwise only its log knows whom it has admitted."""
         return not self.is_first
+
+    def is_offered_to(self, site: str) -> bool:
+        return site in self.job.hospitals or site in self.invited
+
+    @property
+    def newcomers(self) -> list[str]:
+        """Those that are invited, and may yet enter."""
+        waiting = (site for site in self.invited if site not in self.entered)
+        return [] if self.is_over else [site for site in waiting if not self.stays_away(site)]
+
+    def awaited_for(self, newcomer: str, asking: Set[str]) -> list[str]:
+        """Returns the sites whose approval the newcomer lacks, which may include its own.
+
+        No node knows all the sites of the first job, so there every site that asks has a say.
+        """
+        sites = self.job.hospitals if self.knows_its_sites else {*asking} - {*self.newcomers}
+        others = (site for site in asking if site in sites and self._occupies(site))
+        unheard = sorted(site for site in others if (site, newcomer) not in self.welcomed)
+        return unheard if self.is_approved_by(newcomer) else [newcomer, *unheard]
+
+    def let_in(self, newcomer: str) -> None:
+        self.entered.append(newcomer)
+        if self.knows_its_sites:
+            self.job = self.job.grown({site: self.invited[site] for site in self.entered})
+
+    def holds(self, site: str) -> bool:
+        return site in self.job.hospitals and self._occupies(site)
 
     def offer(self, attempt: int) -> Offer:
         return Offer(self.run, attempt, None if self.is_first else self.plan)
@@ -172,6 +204,10 @@ class Queued:
     def unanswered(self) -> list[str]:
         asked = (site for site in self.job.hospitals if not self.stays_away(site))
         return [site for site in asked if not self.is_approved_by(site)]
+
+    def awaits_the_answer_of(self, site: str) -> bool:
+        is_asked = site in self.unanswered or site in self.newcomers
+        return is_asked and not (self.is_approved_by(site) or self.is_over)
 
     @property
     def failure(self) -> str:

@@ -3,6 +3,7 @@
 from splitledger.config.node import role_of
 from splitledger.protocol.entries import (
     Add,
+    Admit,
     Evaluation,
     Join,
     Limited,
@@ -80,7 +81,7 @@ def may_propose(name: str, entry: Proposal | Order, is_own_serve: bool = False) 
             return name == entry.step.id.hospital
         case Part():
             return name == entry.party
-        case Retire() | Add() | StopWaiting() if is_own_serve:
+        case Retire() | Add() | Admit() | StopWaiting() if is_own_serve:
             return True
         case Retire() if role_of(name) == "trunk":  # a site that has declined the job
             return role_of(entry.node) == "hospital"

@@ -8,7 +8,7 @@ from typing import Any
 from splitledger.config.node import role_of
 from splitledger.config.policy import why_unprotected
 from splitledger.errors import BadInputError
-from splitledger.jobs import consent
+from splitledger.jobs import consent, newcomers
 from splitledger.jobs.folders import folder_of, policy_of
 from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.protocol.queue import Queued
@@ -29,6 +29,7 @@ def as_json(copy: QueueReplica, job: Queued, saved: dict[str, int]) -> dict[str,
         "findings": job.job.data.findings,
         "label_epsilon": job.job.privacy.label_epsilon,
         "unanswered": job.unanswered,
+        "newcomers": {site: job.awaited_for(site, copy.queue.asking) for site in job.newcomers},
         "declined": _declined(job),
         "left_out": _left_out(job),
         "failing": _failing(job),
@@ -46,14 +47,14 @@ def listed(copy: QueueReplica, saved: dict[str, int]) -> Iterator[str]:
         known = {*job.job.hospitals, *_sites(job), *(job.ended.known if job.ended else ())}
         sites = f"{len(_sites(job))} of {len(known)} sites"
         yield f"{job.name:<{width}}  {state:<8}  {steps:>9} steps saved  {sites}"
-        yield from (f"{'':<{width}}  {remark}" for remark in _remarks(job))
+        yield from (f"{'':<{width}}  {remark}" for remark in _remarks(copy, job))
 
 
 def in_full(copy: QueueReplica, job: Queued, saved: dict[str, int]) -> Iterator[str]:
     name, settings, folder = copy.config.name, job.job, folder_of(copy, job)
     state, steps = copy.queue.state_of(job), _counted(job, saved)
     yield f"Job {job.name} is {state}, with {steps} steps saved. Its run ID is {job.run}."
-    yield from _remarks(job)
+    yield from _remarks(copy, job)
     yield f"Its sites: {', '.join(settings.hospitals)}."
     yield f"Its settings are all in {folder.job_file}."
     yield ""
@@ -61,7 +62,7 @@ def in_full(copy: QueueReplica, job: Queued, saved: dict[str, int]) -> Iterator[
     yield from _data(job, name)
     yield from _privacy(job)
     yield from _inherited_risks(copy, job)
-    if role_of(name) == "hospital" and name in job.unanswered and not job.is_over:
+    if role_of(name) == "hospital" and job.awaits_the_answer_of(name):
         others = [each for each in consent.approved_jobs(copy) if consent.may_have_run(copy, each)]
         yield from ("", "Label privacy spent by this job and this site's earlier jobs together:")
         yield from spending(copy, [*others, job])
@@ -134,8 +135,8 @@ def _data(job: Queued, site: str) -> Iterator[str]:
         yield f"Data: each site's own scans, with labels for {', '.join(data.findings)}"
     else:
         yield f"Data: {f'the file {data.npz} in the kit' if data.npz else 'synthetic studies'}"
-    if site in settings.hospitals:
-        studies = settings.planned_of(site)
+    if job.is_offered_to(site):
+        studies = job.invited.get(site) or settings.planned_of(site)
         yield (
             f"  The job plans {settings.epochs:,} epoch(s) over about {studies:,} studies of "
             f"{site}."
@@ -181,11 +182,12 @@ def _inherited_risks(copy: QueueReplica, job: Queued | None) -> Iterator[str]:
             yield f"  It inherits the weights of job {job.name}, which did NOT protect labels."
 
 
-def _remarks(job: Queued) -> Iterator[str]:
+def _remarks(copy: QueueReplica, job: Queued) -> Iterator[str]:
     if job.failure:
         yield f"The job has failed, because {job.failure.rstrip('.')}."
     elif job.unanswered:
         yield f"The job is waiting for an answer from {_named(job.unanswered)}."
+    yield from newcomers.described(copy.queue, job)
     if job.is_removed:
         yield "The operator has removed the job from the trunk servers."
     if declined := _declined(job):
@@ -202,7 +204,9 @@ def _left_out(job: Queued) -> list[str]:
 
 
 def _declined(job: Queued) -> list[str]:
-    return [site for site in job.job.hospitals if site in job.declined]
+    return [
+        site for site in dict.fromkeys([*job.job.hospitals, *job.invited]) if site in job.declined
+    ]
 
 
 def _failing(job: Queued) -> list[str]:
