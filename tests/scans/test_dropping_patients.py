@@ -59,6 +59,8 @@ def test_only_the_dropped_studies_places_change_in_the_batches(tmp_path: Path, e
     for name in names[1:]:  # whose rows stay
         (site.folder / name).unlink()
 
+    site.open()
+    at_once = rows_read(model_of(site))  # as for `preflight`
     now = site.open(may_rebuild=True)
     assert (now.digest, now.stamp_of(5)) == (first.digest, first.stamp_of(5))
     assert [s.name for s in now.own.held_out] == [s.name for s in first.own.held_out[1:]]
@@ -70,7 +72,7 @@ def test_only_the_dropped_studies_places_change_in_the_batches(tmp_path: Path, e
     assert names[0].encode() not in site.kept.read_bytes()
 
     after = rows_read(model_of(site))
-    assert not site.open().pending and rows_read(model_of(site)) == after
+    assert not site.open().pending and rows_read(model_of(site)) == after == at_once
     allowed = {row for batch in before for row in batch if row[0] not in theirs}
     for then, batch in zip(before, after, strict=True):
         assert len(set(batch)) == len(then) and set(batch) <= allowed  # with the same noise

@@ -138,10 +138,13 @@ class Fingerprint:
         """`saved` must have every batch that can ever be saved with the pending studies."""
         is_read = any(self._reads(batch, self.pending) for batch in _every(saved))
         drops.replace(self._path.parent, self.pending, kept() if is_read else None)
-        self._stand_ins.replaced |= self.pending
+        self.stand_in_for_pending()
         self.own.delete_dropped_copies()
         self._now = self._kept = forget_names(self._path, self._stand_ins.replaced) or self._now
         self.pending = frozenset()
+
+    def stand_in_for_pending(self) -> None:
+        self._stand_ins.replaced |= self.pending
 
     def _places_read(self, batch: int) -> list[int]:
         """Returns the batch's own places, and those of the studies that stand in for any."""

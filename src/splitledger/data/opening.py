@@ -142,6 +142,8 @@ def open_held(
             raise
         past = past._replace(fixed=past.fixed._replace(manifest=made))
         fingerprint = _held(job, name, past, kept, may_rebuild)
+    if not may_rebuild:
+        fingerprint.stand_in_for_pending()
     return fingerprint.guarding(fingerprint.own.studies()), fingerprint
 
 

@@ -17,6 +17,7 @@ import msgspec
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import FAILING_APART_S, LOOK_S, MIRROR_EVERY_S
 from splitledger.data import drops
+from splitledger.errors import BadInputError
 from splitledger.hospital import rewinds
 from splitledger.hospital.copies import Seals
 from splitledger.hospital.gate import Gate, kit_of
@@ -59,7 +60,8 @@ async def keep_watching(config: NodeConfig, gate: Gate) -> None:
         for _ in range(round(FAILING_APART_S / LOOK_S)):
             await asyncio.sleep(LOOK_S)
             gate.require_no_new_drop()
-        await spread_lists(config)  # as the mirror may have been away, or been replaced
+        with contextlib.suppress(BadInputError, OSError):  # as while the node file is being edited
+            await spread_lists(config)  # since the mirror may have been away, or been replaced
 
 
 def _whole_lists(folder: Path) -> dict[str, bytes]:

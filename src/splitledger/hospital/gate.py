@@ -96,10 +96,9 @@ class Gate:
             )
 
     def _lists_of_the_dropped(self) -> set[str]:
-        """This comes before every message, and so it makes no `Path`."""
-        with contextlib.suppress(FileNotFoundError):
-            return {name for name in os.listdir(self._drops) if "." not in name}  # noqa: PTH208
-        return set()
+        """This comes before every message. Without any drop, it needs no file descriptor."""
+        names = os.listdir(self._drops) if self._drops.exists() else ()  # noqa: PTH208
+        return {name for name in names if "." not in name}  # a draft has a suffix
 
     def leave_trace(self, what: str) -> None:
         """Leaves a trace of the job that outlasts its folder, and a restore of the servers."""
