@@ -29,4 +29,4 @@ neither the operator nor any one server need be there at that moment.
 - A site's `Asks` counts from when `serve` or `approve` has told the queue. A site of `first` that has never started has no say yet.
 - A site that does not want a newcomer simply does not approve it. `leave-out` withdraws the invitation.
 - A hospital that is invited to a job with `data.npz` finds out only as it starts whether the file has enough studies.
-- The simulator of the queue draws none of the three notices. Pure tests and one run on real processes cover them.
+- The simulator (`tests/simulation/queues/newcomers.py`) invites only to later jobs. A newcomer to `first` that must be asked about has only a pure test.

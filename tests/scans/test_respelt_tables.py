@@ -188,8 +188,10 @@ def test_a_third_word_does_not_have_the_test_rows_trained_on(tmp_path: Path, thi
     assert f"`set` cannot be '{third}'" in sides_in(tmp_path, "set", third, "train", "test")[0]
 
 
-def test_a_column_that_says_which_studies_are_sound_holds_none_out(tmp_path: Path) -> None:
-    assert sides_in(tmp_path, "is_valid", "1", "1", "0") == [None] * 3
+def test_a_column_that_may_say_which_studies_are_sound_is_asked_about(tmp_path: Path) -> None:
+    assert sides_in(tmp_path, "is_valid", "1", "1", "1") == [None] * 3
+    with pytest.raises(BadInputError, match=r'other_columns = \["is_valid"\]'):
+        sides_in(tmp_path, "is_valid", "1", "1", "0")
 
 
 def test_a_split_that_is_unclear_is_refused(tmp_path: Path) -> None:

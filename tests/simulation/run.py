@@ -14,6 +14,7 @@ from tests.simulation.machines import Alliance
 from tests.simulation.nemesis import Nemesis
 from tests.simulation.outsiders import Operator
 from tests.simulation.queues.lives import Lives
+from tests.simulation.queues.newcomers import Newcomers
 from tests.simulation.queues.story import Story
 from tests.simulation.shape import Role, Shape
 from tests.simulation.watchdog import Watchdog
@@ -44,6 +45,7 @@ LANE_SEEDS = range(450_000_000, 460_000_000)  # whose payloads travel in pieces
 STRAGGLER_SEEDS = range(480_000_000, 490_000_000)  # with slow nodes, and servers in two groups
 QUEUE_SEEDS = range(500_000_000, 510_000_000)  # which have several jobs: see `queues/`
 LIFE_SEEDS = QUEUE_SEEDS[9_000_000:]  # whose servers open and close those jobs by themselves
+NEWCOMER_SEEDS = QUEUE_SEEDS[8_000_000:9_000_000]  # likewise, and sites join running jobs
 STALL_COST_S = {"hospital": 2.0, "trunk": 5.0}
 RESUME_S = 15.0  # from the end of the last fault to the next saved step
 FINISH_S = 90.0  # and to the end of the job
@@ -138,7 +140,8 @@ def simulate(whole_seed: int, tracing: bool = False) -> Result:
 
 
 def _simulate_a_queue(seed: int, world: World) -> Result:
-    story = (Lives if seed in LIFE_SEEDS else Story)(world)
+    kind = Newcomers if seed in NEWCOMER_SEEDS else Lives if seed in LIFE_SEEDS else Story
+    story = kind(world)
     with story.staged():
         told = story.spawn("operator").create_task(story.run())
         world.run(is_over=told.done)

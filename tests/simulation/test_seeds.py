@@ -20,6 +20,7 @@ from tests.simulation.run import (
     LARGE_SEEDS,
     LIFE_SEEDS,
     MIRRORED_SEEDS,
+    NEWCOMER_SEEDS,
     OPEN_STEP_SEEDS,
     QUEUE_SEEDS,
     REPAIR_SEEDS,
@@ -250,3 +251,10 @@ def test_a_seed_determines_the_run(hash_seed: int) -> None:
     backwards = [simulate(seed, tracing=True).trace or [] for seed in reversed(range(20))]
     assert backwards[0] != backwards[1]
     assert trace("0:20", hash_seed) == [line for run in reversed(backwards) for line in run]
+
+
+def test_newcomers_join_running_jobs_only_with_the_approvals() -> None:
+    results = list(map(simulate, NEWCOMER_SEEDS[:12]))
+    assert not [(each.seed, each.failure) for each in results if each.failure]
+    seen = {what for each in results for what in each.seen}
+    assert {"a newcomer is admitted", "a newcomer is admitted with approval"} <= seen
