@@ -254,7 +254,7 @@ def test_a_seed_determines_the_run(hash_seed: int) -> None:
 
 
 def test_newcomers_join_running_jobs_only_with_the_approvals() -> None:
-    results = list(map(simulate, NEWCOMER_SEEDS[:12]))
+    results = list(map(simulate, [*NEWCOMER_SEEDS[:12], NEWCOMER_SEEDS[27]]))
     assert not [(each.seed, each.failure) for each in results if each.failure]
     seen = {what for each in results for what in each.seen}
     assert {"a newcomer is admitted", "a newcomer is admitted with approval"} <= seen

@@ -349,6 +349,8 @@ class _Case:
             return replace(close, until_kept=True)  # as every server stores a closed job's
         elif absent := self._absent_sites():
             self.words = f"it waits for {', '.join(absent)}"
+            # Or in each of its turns another job would be opened beside it, and lose its place.
+            return replace(close, runs_alone=bool(status and status.most_jobs <= 1))
         else:
             return None
         return close
