@@ -52,4 +52,5 @@ those seconds, or if the drop meets a rebuild. If no saved step has read the pat
 - After a `rewind` to before the drop, the hospital cannot rebuild the steps that read the patient.
 - Only spellings that `patients.digest_of` takes for one ID are matched. `MRN-17` and `17` must both be named.
 - `predict` and `evaluate MODEL SCANS` read whatever folder they are given.
-- The simulator has no studies, and so no drops. Two runs on real processes cover them.
+- The simulator has no studies, and so no drops. Two tests on real processes cover them. A drop under `run`, with BatchNorm, protected labels, a
+  wiped disk and a later `[start]`, was tried once and passed. So was a drop in a later job under `serve`.

@@ -260,7 +260,7 @@ def drop(
     print("No job trains on these patients or scores them any more.")
     for name, (training, others) in done.studies.items():
         print(f"Job {name} had {training:,} of their studies to train on, and {others:,} held out.")
-    print(f"{done.deleted:,} copies of their scans have been deleted from the cache.")
+    print("The cache no longer has their scans.")
     for name in done.idle:
         print(
             f"Job {name} is unfinished and not running. If it is to go on, keep their files until "

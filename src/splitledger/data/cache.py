@@ -79,20 +79,15 @@ class Cache:
                 f"can write to, with {len(content) // 1024} KiB free for each study."
             ) from None
 
-    def delete(self, is_unwanted: Callable[[Known], bool]) -> int:
-        """Deletes such scans, whatever their names and shapes, and returns how many there were."""
-        count = 0
+    def delete(self, is_unwanted: Callable[[Known], bool]) -> None:
+        """Deletes such scans, whatever their names and shapes."""
         for folder in files_in(self._folder, "[0-9a-f][0-9a-f]"):
-            before = count
             for path in files_in(folder, "*"):
                 with contextlib.suppress(FileNotFoundError), io.FileIO(path) as file:
                     header = file.read(_HEADER.size)
                     if len(header) == _HEADER.size and is_unwanted(_known_in(header)):
                         path.unlink()
-                        count += 1
-            if count > before:
-                sync_folder(folder)
-        return count
+                        sync_folder(folder)
 
     def _content(self, name: str, length_bytes: int = -1) -> bytes:
         with contextlib.suppress(OSError), io.FileIO(self._path(name)) as file:

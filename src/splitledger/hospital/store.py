@@ -48,7 +48,8 @@ def other_result(what: str, knows_its_studies: bool) -> OtherResultError:
     if knows_its_studies:
         cause = (
             "This hospital's studies and its secret have not changed, so a trunk server or this "
-            "machine has computed a wrong number, then or now."
+            "machine has computed a wrong number, then or now, unless its credentials are from "
+            "before a `drop`."
         )
     else:
         cause = (

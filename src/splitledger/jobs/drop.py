@@ -65,7 +65,6 @@ class _Job:
 @dataclass
 class Dropped:
     studies: dict[str, tuple[int, int]]  # by job: how many it had to train on, and how many others
-    deleted: int  # copies in the cache
     idle: list[str]  # the jobs that are unfinished and not running, and have yet to take it in
     awaited: list[str]  # the running ones that have yet to
 
@@ -105,10 +104,10 @@ def drop(config: NodeConfig, ids: Sequence[str], anyway: bool, wait_s: float) ->
         return scan.file in files or in_header in marks
 
     configs = kit, *(job.config for job in jobs)
-    caches = {each.scans.of(kit.name).cache for each in configs if each.scans}
+    for cache in filter(None, {each.scans.of(kit.name).cache for each in configs if each.scans}):
+        Cache(cache).delete(is_theirs)
     return Dropped(
         studies={job.name: _counts(job.listed, set(marks)) for job in jobs if job.listed},
-        deleted=sum(Cache(cache).delete(is_theirs) for cache in caches if cache),
         idle=[job.name for job in jobs if job.pending and not job.was_running],
         awaited=awaited,
     )
