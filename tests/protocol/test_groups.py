@@ -26,6 +26,7 @@ from splitledger.protocol.groups import (
     whole_groups,
 )
 from splitledger.protocol.lease import seal_for
+from splitledger.protocol.rights import may_propose
 from splitledger.protocol.rounds import by_first_of_shard
 from splitledger.protocol.state import State
 from tests.protocol.scripts import DIGEST, A, B, close, kinds, land, prepare, save, step
@@ -188,3 +189,8 @@ def test_groups_are_for_large_gradients_and_keep_within_staleness_and_memory() -
     assert usual_members(replace(job, trunk_servers=16), LARGE) == 3
     spare = [-LARGE, 2 * LARGE, 7 * LARGE + 1, 1000 * LARGE]
     assert [bytes_for_groups(job, LARGE, each) / LARGE for each in spare] == [0, 0, 7, 25]
+
+
+def test_only_a_server_may_have_another_propose_a_groups_seal() -> None:
+    seal, callers = SealGroup(step(0).id, 1, 1), (A, "operator", "ledger-0", "trunk-1")
+    assert [name for name in callers if may_propose(name, seal)] == ["trunk-1"]

@@ -4,7 +4,14 @@ import asyncio
 from unittest import mock
 
 from splitledger.concurrency import now_s
-from splitledger.protocol.entries import GroupCommit, Refuse, SaveGroup, SealGroup, decode_entry
+from splitledger.protocol.entries import (
+    GroupCommit,
+    Refuse,
+    SaveGroup,
+    SealGroup,
+    decode_entry,
+    encode,
+)
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.messages import Submission
 from splitledger.protocol.ports import DeclinedError
@@ -223,3 +230,21 @@ async def test_nothing_is_stored_while_rounds_are_behind(server: Lone) -> None:
     await server.reader.propose(close(1, 1))
     await asyncio.sleep(1)
     assert bench.proposed == [[step(1), step(2)]] and (await lone).shard
+
+
+@alone
+async def test_a_server_that_cannot_write_has_the_coordinator_propose_its_group(
+    server: Lone,
+) -> None:
+    bench, append = await Bench(server).begin(), server.ledger.append
+
+    async def lost(proposal: bytes) -> int:
+        await asyncio.sleep(
+            2 * LEASE_S if b"SaveGroup" in proposal or b"SealGroup" in proposal else 0
+        )
+        return await append(proposal)
+
+    server.ledger.append, bench.proposals._relay = lost, lambda entry: append(encode(entry))
+    await bench.voted(*(steps := [step(n) for n in (1, 2, 3, 4)]))
+    await asyncio.sleep(1.5)
+    assert bench.proposed == [steps] and server.state.saved == 5 and not bench.proposals.has_open

@@ -36,7 +36,9 @@ from splitledger.protocol.entries import (
     Save,
     Saved,
     SavedInGroup,
+    SaveGroup,
     Seal,
+    SealGroup,
     Tagged,
 )
 from splitledger.protocol.generations import Generation
@@ -176,7 +178,7 @@ class Vote(Tagged, frozen=True):
 class Propose(Tagged, frozen=True):
     """Asks a server to put an entry in the log. Hospitals and operators never reach the ledger."""
 
-    entry: Proposal | Order
+    entry: Proposal | Order | SaveGroup | SealGroup
     # The position and chain hash of the last fact that a hospital has heard. No other log takes it.
     seen: tuple[Number, Digest] | None = None
     does_without: bool = False  # the hospital has no mirror, and accepts pruning all the same

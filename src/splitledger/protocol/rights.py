@@ -13,7 +13,9 @@ from splitledger.protocol.entries import (
     Proposal,
     Refuse,
     Retire,
+    SaveGroup,
     Score,
+    SealGroup,
     Stop,
     StopWaiting,
     Waive,
@@ -51,7 +53,7 @@ _OPENINGS: dict[str, tuple[type[Message], ...]] = {
         AskHoldings,
         Examine,  # for the room on its disk
         Inventory,  # of a closed job
-        *(Inspect, Propose),  # for `serve`, which watches its job
+        *(Inspect, Propose),  # for `serve`, which watches its job, and for groups
     ),
     "ledger": (CheckIn,),
     "operator": (Inspect, Inventory, Examine, LookAround, Propose, FetchLog, Fetch),
@@ -68,7 +70,9 @@ def may_open(name: str, opening: Message) -> bool:
     return role in _OPENINGS and isinstance(opening, (Probe, *_OPENINGS[role]))
 
 
-def may_propose(name: str, entry: Proposal | Order, is_own_serve: bool = False) -> bool:
+def may_propose(
+    name: str, entry: Proposal | Order | SaveGroup | SealGroup, is_own_serve: bool = False
+) -> bool:
     """A hospital speaks only for itself, and only an operator gives orders.
 
     A server's own `serve` passes on those that an operator has put in the queue. It is known only
@@ -81,6 +85,8 @@ def may_propose(name: str, entry: Proposal | Order, is_own_serve: bool = False) 
             return name == entry.step.id.hospital
         case Part():
             return name == entry.party
+        case SaveGroup() | SealGroup():  # which it could also write to the ledger
+            return role_of(name) == "trunk"
         case Retire() | Add() | Admit() | StopWaiting() if is_own_serve:
             return True
         case Retire() if role_of(name) == "trunk":  # a site that has declined the job

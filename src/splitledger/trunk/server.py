@@ -1,6 +1,7 @@
 """A trunk server: it assembles its parts, and hands each conversation to the right part."""
 
 import asyncio
+import contextlib
 import dataclasses
 import logging
 import math
@@ -31,7 +32,9 @@ from splitledger.protocol.entries import (
     Prune,
     PruneAround,
     Retire,
+    SaveGroup,
     Score,
+    SealGroup,
     Waive,
     encode,
 )
@@ -41,6 +44,7 @@ from splitledger.protocol.models import Buffer, TrunkModel
 from splitledger.protocol.ports import (
     Channel,
     DeclinedError,
+    LinkError,
 )
 from splitledger.protocol.rights import may_propose
 from splitledger.protocol.screening import could_count
@@ -135,7 +139,9 @@ class TrunkServer(Keeper):
         self._budget = Budget(0, pass_bytes, room_bytes(model, job.batch_size))
         self._budget.most_shares = most_shares(job.trunk_memory_mib << 20, *needs)
         self._all_credits = credits
-        self._proposals = proposals = Proposals(archive, reader, attachment.hand_in, self._tasks)
+        self._proposals = proposals = Proposals(
+            archive, reader, attachment.hand_in, self._tasks, self._relay
+        )
         self._watch = Watch(archive)
         self._groups = Groups(
             *(model, weights_bytes, usual_members(job, weights_bytes), job.round_steps),
@@ -373,7 +379,9 @@ class TrunkServer(Keeper):
             raise DeclinedError("forbidden")
         if request.seen:
             await self._require_log_with(*request.seen)
-        is_wanted = role_of(channel.peer) != "hospital" or await self._screen(channel.peer, entry)
+        is_wanted = True
+        if role_of(channel.peer) == "hospital" and not isinstance(entry, SaveGroup | SealGroup):
+            is_wanted = await self._screen(channel.peer, entry)
         if is_wanted and isinstance(entry, Join):
             objection = await self._room.objection_to(entry, request.does_without)
             if objection:
@@ -392,6 +400,15 @@ class TrunkServer(Keeper):
         if may_be_last and not await self.archive.until_durable(self._state.position, ANSWER_S):
             raise DeclinedError("not-ready")
         await channel.send(Done())
+
+    async def _relay(self, entry: SaveGroup | SealGroup) -> None:
+        """Asks the coordinator to propose it. One that cannot write is soon replaced."""
+        state = self._state
+        if state.coordinator != self._name:
+            with contextlib.suppress(LinkError, TimeoutError):
+                async with asyncio.timeout(ANSWER_S), self._network.dial(state.coordinator) as to:
+                    await to.send(Propose(entry, (state.position, state.chain_hash)))
+                    await to.receive(Done)
 
     async def _attest(self, join: Join) -> None:
         """Its waivers will be this release's, and the log must say so before the `Join` counts."""

@@ -5,18 +5,19 @@ hospital has hung up. Its `Save` is proposed until `protocol/lease.py` has a ver
 `Refuse` is then proposed until the log shows an outcome. Either counts only for its hospital's
 oldest step. A `Refuse` waits for that here, and a `Seal` at the coordinator.
 
-A group's entries wait for no other step, and are few, so they go straight to the ledger.
+A group's entries wait for no other step, and are few, so they go straight to the ledger. But a
+server may hear the ledger and fail to write to it, so a late entry also goes to the coordinator.
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import day_ahead_s, now_s
+from splitledger.concurrency import day_ahead_s, now_s, race
 from splitledger.config.timing import PROPOSE_AGAIN_S
-from splitledger.protocol.entries import Refuse, Save, SaveGroup, Seal
+from splitledger.protocol.entries import Refuse, Save, SaveGroup, Seal, SealGroup
 from splitledger.protocol.lease import Lease, seal_for
 from splitledger.protocol.messages import Submission
 from splitledger.protocol.points import reach
@@ -32,6 +33,7 @@ class Proposals:
     _reader: LogReader
     _hand_in: Callable[[Save | Seal], None]  # for the coordinator's next group commit
     _tasks: asyncio.TaskGroup  # which outlasts any conversation
+    _relay: Callable[[SaveGroup | SealGroup], Awaitable[None]] = lambda _: asyncio.sleep(0)
 
     def __post_init__(self) -> None:
         self._open: dict[StepId, Submission] = {}
@@ -81,12 +83,33 @@ class Proposals:
         def left_s() -> float:
             return min(lease.expires_s - self._clock_of(lease.step.id) for lease in leases)
 
-        while not (seal := seal_for(group, state, left_s())):
-            if left_s() <= 0 or any(state.is_over(lease.step.id) for lease in leases):
-                return  # without a seal, it is as good as void wherever it lands
-            await self._reader.propose(group, reached="trunk.proposed")
-        while (now := state.prepared_group(seal.first)) and now.position == seal.prepared_at:
-            await self._reader.propose(seal, reached="trunk.proposed")
+        def is_settled() -> bool:
+            is_spoilt = any(state.is_over(lease.step.id) for lease in leases)
+            return is_spoilt or bool(seal_for(group, state, 0))
+
+        await self._write(group, is_settled, lambda: left_s() <= 0)
+        # Without a seal, it is as good as void wherever it lands.
+        if seal := seal_for(group, state, left_s()):
+            prepared = state.prepared_group(seal.first)
+            await self._write(seal, lambda: state.prepared_group(group.first) != prepared)
+
+    async def _write(
+        self,
+        entry: SaveGroup | SealGroup,
+        is_settled: Callable[[], bool],
+        is_too_late: Callable[[], bool] = lambda: False,
+    ) -> None:
+        async def directly() -> None:
+            while not (is_settled() or is_too_late()):
+                await self._reader.propose(entry, reached="trunk.proposed")
+
+        async def through_the_coordinator() -> None:
+            await asyncio.sleep(PROPOSE_AGAIN_S)
+            while not is_settled():
+                await self._relay(entry)
+                await self._log.until(is_settled, PROPOSE_AGAIN_S)
+
+        await race(directly(), through_the_coordinator())
 
     def _clock_of(self, step: StepId) -> float:
         """A virtual machine that was suspended may know it only by its time of day."""
