@@ -15,6 +15,7 @@
 
 enum { MOST_SHARES = 64, SHARED_VALUES = 1 << 19, WIDEST = 32 };        /* these decide bits */
 enum { PACKED_VALUES = 40 << 10, TILE_ROWS = 320, TILE_COLUMNS = 256 }; /* these only suit caches */
+enum { NARROW_TILE_VALUES = 16 << 10 }; /* likewise: more rows spare a sweep over the source */
 enum { FASTEST_PACE_BYTES = 128 }; /* beyond this, the pixels lie too thinly, as along an edge */
 enum { FEW_CHANNELS = 4, MOST_LISTED = 256, LISTED_BLOCKS = 8 }; /* these change no bit either */
 enum { TERMS_A_THREAD = 1 << 20 }; /* fewer are done before another thread has woken */
@@ -366,7 +367,7 @@ static bool correlate(Work *work) {
                                  SHARED_VALUES / (lines * rounded(columns, WIDEST))));
     work->columns = rounded(parts(columns, parts(columns, TILE_COLUMNS)), work->path->width);
     work->groups = parts(columns, work->columns);
-    Index ranges = parts(lines, TILE_ROWS);
+    Index ranges = parts(lines, most(TILE_ROWS, NARROW_TILE_VALUES / work->columns));
     if (work->threads > 1)
         ranges = most(ranges, parts(4 * work->threads, work->groups * work->shares));
     work->depth = least(depth, rounded(parts(depth, ranges), 16));
