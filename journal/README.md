@@ -75,6 +75,7 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [A newer OpenSSL](openssl.md) | conda-forge's, in the virtual environment | requiring a newer system |
 | [The chains](chains.md) | one kernel with portable bits at any width | oneDNN's native kernels at the hospitals |
 | [Tiles](tiles.md) | tiling only plain layers beside the cut, and a head start that is a cache | trials; deferring any convolution; a workspace for an upload |
+| [Passes](passes.md) | compiled norms in PyTorch's order of sums, and a profile advised by timing the job's own trunk | a variance in one sweep; advice from the instructions alone |
 | [The control plane](control-plane.md) | rations that gather only under load | uvloop; a coordinator that passes the log on |
 | [Pacing commits](pacing-commits.md) | every 4 ms while cores are idle, and by the steps' length once they are full | a constant time; asking the scheduler |
 | [The ends of a job](ends-of-a-job.md) | final scores make way for settling | holding the first step; one backward pass for a fit |

@@ -14,3 +14,4 @@ stand-in's. Above that, BatchNorm adds in pairs, as transposing costs more. Grou
 
 Each backward pass is also given its gradient in the layout of its input, which mends InstanceNorm for batches of one study.
 [A step of ResNet-50](no-trial-vouches.md#the-cost) takes about 10% longer, together with the other changes of arithmetic 3.
+[These sums have since been compiled.](passes.md#the-norms)
