@@ -195,6 +195,18 @@ def test_a_late_site_goes_first_unless_it_is_very_small(total, waited_s: float, 
     assert server.grant(10) == 9 * "b" + first
 
 
+@pytest.mark.parametrize(("lag_s", "first"), [(0.3, "b"), (0.7, "a")])
+def test_a_hitch_does_not_lengthen_a_small_sites_gap(lag_s: float, first: str) -> None:
+    server = Server(credits=1)
+    server.has_left(b=100)
+    for site, at_s, for_s in ("b", 0, lag_s), ("a", 1.3, 0.05):
+        (claim := server.ask(site)).awaited_s = for_s
+        server.grant(at_s)
+        server.end(claim, at_s + for_s + 0.01)
+    server.ask_all("ab")
+    assert server.grant(1.6)[0] == first
+
+
 def test_nobody_waits_for_long() -> None:
     server = Server()
     server.has_left(b=1)

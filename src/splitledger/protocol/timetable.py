@@ -208,7 +208,7 @@ class Timetable:
         prompt = [step for step in steps if not is_late(step)]
         has_credit = sum(step.share for step in prompt) < credits and len(prompt) < most
         ranks: dict[Claim, tuple[bool, float]] = {}
-        usual_s = self._usual_lag_s()
+        usual_s, hitch_s = self._usual_lag_s(), timing().reclaim_s / 2
         for claim in firsts.values():
             site, turns = self._sites[claim.hospital], self._turns(claim, usual_s)
             if not claim.is_step:
@@ -225,7 +225,9 @@ class Timetable:
             is_too_many = is_late(claim) and len(steps) >= 1.5 * most
             if has_credit and len(own) < self._in_flight and not is_too_many:
                 waited_s = (now_s - site.started_s) / turns
-                is_overdue = waited_s >= self._longest_wait_s(claim.hospital, now, len(steps))
+                # A hitch may cost a site some turns, but must not lengthen its gap.
+                gap_s = waited_s * (turns if self._lags_s[claim.hospital] < hitch_s else 1)
+                is_overdue = gap_s >= self._longest_wait_s(claim.hospital, now, len(steps))
                 # What counts is how long it will have waited if it is passed over.
                 ranks[claim] = is_overdue, (waited_s + now.plan.step_s / credits / turns) * weight
         return sorted(ranks, key=ranks.__getitem__, reverse=True)
@@ -270,6 +272,8 @@ class Timetable:
         """When credits are short, every site waits several spacings. That must leave no gap."""
         accounts = now.state.accounts
         steps = sum(accounts[name].batches.total for name in self._lags_s if name in accounts)
+        # Sites that are nearly done may be packed here, or may have just left.
+        steps = min(steps, round(now.share * (now.state.saved + now.state.steps_left)))
         job_s = LATE_TIMES * steps * now.plan.step_s / (running + 1)  # at the present rate
         return max(LATE_S, job_s / accounts[hospital].batches.total)
 
