@@ -17,7 +17,7 @@ from splitledger.learning.network.building import network_of, whole_cut_of
 from splitledger.learning.network.narrowing import bytes_within
 from splitledger.learning.settling import statistics_batches
 from splitledger.operations.duration import duration
-from splitledger.operations.sending import Sending, study_bytes
+from splitledger.operations.sending import Sending, StudyBytes, study_bytes
 from splitledger.operations.thin_links import on_a_link
 from splitledger.protocol.ports import PART, Departure
 from tests import clusters
@@ -96,7 +96,13 @@ def test_the_predicted_time_on_a_link_includes_settling_and_scoring():
     job = Job(studies=(256,), network=NetworkChoice(cut="int8"))
     paced = replace(job, pace=(Pace(target="hospital-0", link_mbit_s=0.1),))
     batches_s = (8 + 8 + 2) * 32 * 2**17 * 8e-6 / 0.1
-    assert batches_s < duration(paced, 4).total_seconds() < 1.1 * batches_s
+    assert batches_s < duration(Sending(paced), 4).total_seconds() < 1.1 * batches_s
+
+
+def test_studies_that_were_counted_take_the_place_of_the_planned_ones():
+    job, study = narrow_job(), StudyBytes(whole=1000, usual=1000, features=10)
+    sent = Sending(job, {"hospital-0": (10, 500)}).by_purpose("hospital-0", study)
+    assert (sent["training"], sent["scoring"]) == (10 * 1010, 500 * 1000)
 
 
 def test_cuts_weighs_a_link_for_a_whole_model_and_for_three_parts(tmp_path):

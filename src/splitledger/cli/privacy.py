@@ -146,7 +146,7 @@ def cuts(
         show(described, job.network.cut_kib)
     if link_mbit_s:
         print(end="\n" if found else "")
-        show_link(described["link"])
+        show_link(described["link"], bool(job.data.findings))
 
 
 @app.command(rich_help_panel=_PANEL)

@@ -128,11 +128,12 @@ async def _train(
             return []
         verb = "Resuming" if len(cluster.logbook.stretches) > 1 else "Starting"
         print(f"{verb} run {cluster.logbook.run} in {root}: {_describe(cluster.job)}", flush=True)
+        counts = cluster.logbook.counts
         with contextlib.ExitStack() as stack:
             if verb == "Starting" and cluster.job.has_long_passes:  # whose advice takes a minute
-                stack.enter_context(in_background(lambda: _advise(cluster.job, root)))
+                stack.enter_context(in_background(lambda: _advise(cluster.job, root, counts)))
             elif verb == "Starting":
-                _advise(cluster.job, root)
+                _advise(cluster.job, root, counts)
             following = Following(cluster.folder)
             if console:
                 until_reported.enter_context(served_beside(following, console))
@@ -157,13 +158,13 @@ async def _tell_epochs(cluster: "Cluster") -> None:
                         print(f"{EPOCH}{json.dumps(row)}\n", end="", flush=True)  # in one write
 
 
-def _advise(job: Job, root: Path) -> None:
+def _advise(job: Job, root: Path, counts: dict[str, tuple[int, int]]) -> None:
     """Says what a new run will need, and warns if its network cannot be exported."""
     from splitledger.cluster.machine import usable_cores
     from splitledger.operations.estimates import on_one_machine
     from splitledger.results.export import export_warning
 
-    print(*on_one_machine(job, root, usable_cores()), sep="\n", flush=True)
+    print(*on_one_machine(job, root, usable_cores(), counts), sep="\n", flush=True)
     if warning := export_warning(job):
         logging.getLogger(__name__).warning(warning)
 

@@ -63,6 +63,7 @@ class Logbook(msgspec.Struct):
     start: str | None = None  # the ID of the run whose weights it began with
     chosen: Chosen = Chosen()  # for the settings that the job file leaves out
     limits: tuple[LimitsOf, ...] = ()  # the job's, as the node files were last given them
+    counts: dict[str, tuple[int, int]] = {}  # training and held-out studies, to predict bytes
     stretches: list[Stretch] = []
     fired: list[Fired] = []
     usage: dict[str, Usage] = {}

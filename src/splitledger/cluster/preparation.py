@@ -65,7 +65,7 @@ def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Logbook]]
     job = sized(job, job_file, this_machine(), is_shared=True, is_new=earlier is None)
     _check_folder(job, job_file, folder)
     _check_job(job, job_file)
-    inherited = {}
+    inherited, counts = {}, {}
     if not logbook_path(folder).exists():
         from splitledger.operations.estimates import check_room
 
@@ -76,7 +76,7 @@ def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Logbook]]
             stack.enter_context(exclusive(folder.launcher))
             _check_folder(job, job_file, folder)  # another launcher may have been quicker
             if not logbook_path(folder).exists():
-                check_scans(job, folder)
+                counts = check_scans(job, folder)
                 _warn(job)
             else:
                 require_own_servers(folder, Logbook.load(folder))
@@ -88,6 +88,7 @@ def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Logbook]]
             if not logbook_path(folder).exists():
                 _create(job, folder, inherited)
             logbook = Logbook.load(folder)
+            logbook.counts = counts or logbook.counts
             if (logbook.chosen, logbook.limits) != (job.chosen, job.limits):
                 logbook.chosen, logbook.limits = job.chosen, job.limits
                 logbook.save(folder)

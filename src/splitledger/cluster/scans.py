@@ -22,8 +22,12 @@ log = logging.getLogger(__name__)
 _FEW = 10  # when more studies than this have a problem, it seldom lies in the studies
 
 
-def check_scans(job: Job, folder: RunFolder) -> None:
-    """Fills the hospitals' caches too. The job may still be fixed, as the run has not begun."""
+def check_scans(job: Job, folder: RunFolder) -> dict[str, tuple[int, int]]:
+    """Returns how many of its own studies each hospital trains on, and how many it holds out.
+
+    It fills the hospitals' caches too. The job may still be fixed, as the run has not begun.
+    """
+    counts = {}
     problems, warnings, nowhere = [], [], list(job.data.findings)
     inherited, idle_shares = inherited_sides(job), 0
     if job.data.npz and inherited:  # every hospital is scored on the one test split
@@ -41,6 +45,7 @@ def check_scans(job: Job, folder: RunFolder) -> None:
         else:
             warnings += [(name, words) for words in warnings_of(job, name, own)]
             nowhere = [finding for finding in nowhere if finding in own.names.unnamed]
+            counts[name] = len(own.training), len(own.held_out)
             idle_shares += own.splits.has_idle_share
     if nowhere and not problems:
         raise BadInputError(f"At every hospital, {own.names.about(nowhere)}")
@@ -53,6 +58,7 @@ def check_scans(job: Job, folder: RunFolder) -> None:
         log.warning("Warning: %s", words)
     if problems:
         raise BadInputError("\n".join(_once_each(problems)))
+    return counts
 
 
 def _once_each(said: list[tuple[str, str]]) -> list[str]:

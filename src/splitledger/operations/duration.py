@@ -47,7 +47,8 @@ class _Arithmetic(NamedTuple):
     round_threads: int  # that share `round_s`
 
 
-def duration(job: Job, cores: int) -> datetime.timedelta:
+def duration(sending: Sending, cores: int) -> datetime.timedelta:
+    job = sending.job
     network, weights_bytes = network_of(job), sizes_of(job).weights_bytes
     took, threads = _time_arithmetic(job), min(cores, job.numerics.threads_a_pass)
     pass_s = took.pass_s * (_CROWDING if job.has_long_passes else 1)
@@ -59,7 +60,7 @@ def duration(job: Job, cores: int) -> datetime.timedelta:
     arithmetic_s = took.hospital_s + pass_s
     processor_s = job.total_steps * (arithmetic_s + moving_s)
     forward_s = arithmetic_s / 3 + payload_bytes * _PAYLOAD_BYTE_S
-    processor_s += sum(map(sum, map(Sending(job).forward, job.hospitals))) * forward_s
+    processor_s += sum(map(sum, map(sending.forward, job.hospitals))) * forward_s
     appliers = min(job.trunk_servers, 2 + needs_a_standby(weights_bytes))
     processor_s += rounds * (appliers * took.round_s + job.trunk_servers * spreading_s)
     step_s = took.hospital_s + pass_s / threads + moving_s
@@ -71,16 +72,18 @@ def duration(job: Job, cores: int) -> datetime.timedelta:
     ]
     for pace in job.pace:
         largest = max(job.targets(pace.target), key=job.steps_of)
-        limits_s.append(_on_a_link_s(job, pace, largest, step_s, forward_s))
+        limits_s.append(_on_a_link_s(sending, pace, largest, step_s, forward_s))
     builders = len(job.servers) + len(job.hospitals)
     starting_s = _WAITING_S + _NODE_START_S * max(1, len(job.nodes) / cores)
     starting_s += network.trunk.weights_bytes * _BUILDING_BYTE_S * max(1, builders / cores)
     return datetime.timedelta(seconds=math.ceil(starting_s + max(limits_s)))
 
 
-def _on_a_link_s(job: Job, pace: Pace, hospital: str, step_s: float, forward_s: float) -> float:
+def _on_a_link_s(
+    sending: Sending, pace: Pace, hospital: str, step_s: float, forward_s: float
+) -> float:
     """Steps hide each other's waits as far as `in_flight` allows. A forward pass hides few."""
-    sending, round_trip_s = Sending(job), pace.rtt_ms / 1000
+    job, round_trip_s = sending.job, pace.rtt_ms / 1000
     sent = sending.by_purpose(hospital, study_bytes(network := network_of(job)))
     steps, mbit_s = job.steps_of(hospital), pace.link_mbit_s or math.inf
     upload_s = link_s({"training": sent.pop("training")}, mbit_s) / steps

@@ -29,7 +29,7 @@ from splitledger.learning.numerics import slowness_of
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import sizes_of
 from splitledger.operations.duration import duration
-from splitledger.operations.sending import Sending, study_bytes
+from splitledger.operations.sending import Counts, Sending, study_bytes
 from splitledger.protocol.budget import SMALL_BYTES, bytes_for_passes, for_rounds
 from splitledger.protocol.disk_needs import (
     JOURNAL_BYTES,
@@ -180,9 +180,10 @@ def check_room(job: Job, path: Path, root: Path) -> None:
     )
 
 
-def on_one_machine(job: Job, root: Path, cores: int) -> Iterator[str]:
+def on_one_machine(job: Job, root: Path, cores: int, counts: Counts | None = None) -> Iterator[str]:
     """What `run` says before it trains."""
     estimate, is_pruned = Estimate(job), _is_pruned(job)
+    sending = Sending(job, counts)
     own_disks = list(map(estimate.hospital_disk_bytes, job.hospitals))
     memory_bytes = len(job.servers) * estimate.server_memory_bytes
     memory_bytes += len(job.hospitals) * estimate.hospital_memory_bytes
@@ -195,9 +196,9 @@ def on_one_machine(job: Job, root: Path, cores: int) -> Iterator[str]:
         f"Each trunk server needs up to about {spelt(server_bytes)} of disk and "
         f"{spelt(estimate.server_memory_bytes)} of memory. Each hospital needs up to "
         f"{spelt(max(own_disks))} of disk and {spelt(estimate.hospital_memory_bytes)} of memory. "
-        f"{_time_in_words(job, cores)}"
+        f"{_time_in_words(sending, cores)}"
     )
-    hospital, sent = Sending(job).most(study_bytes(network_of(job)))
+    hospital, sent = sending.most(study_bytes(network_of(job)))
     yield f"{hospital} will send the most: about {in_words(sent)}."
     if history := estimate.disk_needs.history_in_words():
         yield history
@@ -222,9 +223,9 @@ def on_one_machine(job: Job, root: Path, cores: int) -> Iterator[str]:
         yield "No history can be pruned without mirrors. Set `mirror = true` under `[disks]`."
 
 
-def _time_in_words(job: Job, cores: int) -> str:
+def _time_in_words(sending: Sending, cores: int) -> str:
     try:
-        return f"On {cores} idle cores, the run takes about {duration(job, cores)}."
+        return f"On {cores} idle cores, the run takes about {duration(sending, cores)}."
     except ModelError as error:  # as when a worker is killed, which the run itself would outlast
         return f"The run's time could not be estimated ({error})."
 

@@ -18,6 +18,8 @@ from splitledger.learning.settling import most_batches, statistics_batches
 from splitledger.learning.wire import Wire, has_zeros_sent
 from splitledger.protocol.accounts import MEASURED_BATCHES
 
+Counts = dict[str, tuple[int, int]]  # of each hospital's training and held-out studies
+
 _STEP_CONTROL_BYTES, _PASS_CONTROL_BYTES = 250, 20
 _TRIAL_STUDIES = 2
 
@@ -39,13 +41,14 @@ class Forward(NamedTuple):
 
 
 class Sending:
-    def __init__(self, job: Job) -> None:
-        self._job, self._network = job, network_of(job)
+    def __init__(self, job: Job, counts: Counts | None = None) -> None:
+        self._network, self._counts = network_of(job), counts or {}
+        self.job = job.counting({name: each for name, (each, _) in self._counts.items()})
         self.has_statistics = self._network.has_own_statistics  # of the trunk, to be measured
         self._in_file = open_studies(job, job.hospitals[0]).held_out_count if job.data.npz else 0
 
     def forward(self, hospital: str) -> Forward:
-        job, network = self._job, self._network
+        job, network = self.job, self._network
         # Without a snapshot at an epoch's end, a hospital scores its own weights there.
         own_ends = 0 if job.training.keeps_best else job.epochs - 1
         scores = job.epochs
@@ -61,7 +64,7 @@ class Sending:
 
     def by_purpose(self, hospital: str, study: StudyBytes) -> dict[str, int]:
         """The keys are those of `hospital/traffic.py`."""
-        job, forward = self._job, self.forward(hospital)
+        job, forward = self.job, self.forward(hospital)
         studies, batches = job.studies_of(hospital), job.batches_of(hospital)
 
         def last_bytes(count: int) -> int:
@@ -85,12 +88,14 @@ class Sending:
 
     def most(self, study: StudyBytes) -> tuple[str, dict[str, int]]:
         """Returns the hospital that sends the most, and what it sends."""
-        sent = {name: self.by_purpose(name, study) for name in self._job.hospitals}
+        sent = {name: self.by_purpose(name, study) for name in self.job.hospitals}
         return max(sent.items(), key=lambda each: sum(each[1].values()))
 
     def _held_out(self, hospital: str) -> int:
-        """A hospital's own table is not read, so this assumes that the job's share is held out."""
-        job, scans = self._job, self._job.scans
+        """Unless a hospital's own studies were counted, it is taken to hold out the job's share."""
+        job, scans = self.job, self.job.scans
+        if hospital in self._counts:
+            return self._counts[hospital][1]
         if not job.data.findings:
             return self._in_file or synthetic.held_out_count(job)
         share, test = (scans.held_out_share, scans.test_share) if scans else (HELD_OUT_SHARE, 0)

@@ -55,7 +55,7 @@ def describe_link(found: OnALink) -> dict[str, Any]:
     }
 
 
-def show_link(described: dict[str, Any]) -> None:
+def show_link(described: dict[str, Any], has_own_scans: bool) -> None:
     own, suggested = described["job"], described["suggested"]
     print(f"In this job, {own['hospital']} sends the most: {in_words(own['sent_bytes'])}.")
     table = Table("under [network]", box=None)
@@ -66,6 +66,8 @@ def show_link(described: dict[str, Any]) -> None:
         table.add_row(keys, f"{row['study_bytes'] / 1024:,.1f}", *_cost_cells(row))
     Console(markup=False, highlight=False, width=_WIDEST_COLUMNS).print(table)
     print("The times are those of the bytes alone, so computing may make the job longer.")
+    if has_own_scans:
+        print("They go by `studies` and `scans.held_out_share`, as no hospital's table is read.")
     if any("sparse" in str(row["keys"]) for row in described["options"]):
         print("Sparse sizes are for made-up pictures. Your scans may give more or fewer zeros.")
     limit = f"an epoch's bytes take at most {WANTED_EPOCH_S // 60} minutes"
