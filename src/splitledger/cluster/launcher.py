@@ -147,7 +147,8 @@ class Cluster:
     ) -> None:
         self.job, self.folder, self.logbook, self.operator = job, folder, logbook, operator
         self.changed = changed = Signal()
-        self._links, self._command, self._ancestor = links, command, Ancestor()
+        self._links, self._command = links, command
+        self._ancestor = Ancestor() if command is node_command else None
         self.nodes = {name: self._node(name) for name in job.nodes}
         self.progress = Progress([self.nodes[n] for n in job.servers], operator, logbook, changed)
         self._drill = Drill(
@@ -201,8 +202,9 @@ class Cluster:
             room.keep_watching(self.folder.root),
         ]
         try:
-            ancestor = self._ancestor.running(self.folder.root, variables_of(self.logbook))
-            async with ancestor, asyncio.TaskGroup() as group:
+            variables, ancestor = variables_of(self.logbook), self._ancestor
+            forking = ancestor and ancestor.running(self.folder.root, variables)
+            async with forking or contextlib.nullcontext(), asyncio.TaskGroup() as group:
                 tasks = [group.create_task(each) for each in work]
                 yield
                 await stop(*tasks)
@@ -280,9 +282,7 @@ class Cluster:
 
     def _node(self, name: str) -> NodeProcess:
         cores, command = cores_for(name, self.job), self._command
-        ancestor = (
-            self._ancestor if name in self.job.hospitals and command is node_command else None
-        )
+        ancestor = self._ancestor if name in self.job.hospitals else None
         return NodeProcess(name, self.folder, self.logbook, command, self.changed, cores, ancestor)
 
     async def _stop_if_beyond_repair(self) -> None:
