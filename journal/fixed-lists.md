@@ -29,6 +29,11 @@ The second option remains for jobs that an earlier release began, which have no 
 - **`--split test` still takes late rows marked `test`.** The job has read none of those, and the overlap checks run when they are read.
 - **A `Dataset` has no names.** Its items are known by picture and patient, which costs one more reading, and only once its length has changed.
 
+## What it costs
+
+With 20,000 small PNG files in a warm cache, the manifest has 1.8 MB, and takes 0.9 s to make and write. We timed `open_held` without and with it, in turn, on three
+cores of a busy, shared AMD EPYC (Zen 5, AVX-512). Without it that took 2.5, 2.1 and 2.9 s, and with it 2.0, 2.3 and 3.2 s. The difference is within the noise.
+
 ## A wrong guess
 
 We first made the manifest immutable. But two unread studies may swap sides as a correction, and a later drop would then have emptied the wrong place. So it
@@ -39,4 +44,4 @@ is written again whenever a correction is accepted. It never gains a study.
 - A late row can still keep a hospital out if it spoils the whole file: an unclosed quotation mark, a second encoding, or a new rival column.
 - With `repeated_rows = "each"`, one more repeat of a listed row changes the count, and is refused.
 - A hospital that loses its credentials folder, its backup and its mirror has no manifest, and needs the table as it was.
-- The time and the size of the manifest were not measured at 180,000 studies.
+- The cost was not measured at 180,000 studies.
