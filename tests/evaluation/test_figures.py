@@ -170,3 +170,16 @@ def test_one_positive_patient_gives_no_interval_and_none_gives_no_figure() -> No
     found = results(Findings(), said, labels, np.arange(50) // 5, ["one", "none"])
     assert found["one"].figures["auroc"].value and found["one"].figures["auroc"].low is None
     assert found["none"].figures == {"auroc": Estimate(None)}
+
+
+def test_no_figure_depends_on_how_many_threads_share_the_resamples(monkeypatch) -> None:
+    chance, task = np.random.default_rng(0), Findings()
+    labels = (chance.random((60, 1)) < 0.4).astype(np.float32)
+    said = (labels + 3 * chance.random(labels.shape)) / 4
+
+    def figures(cores: int) -> object:
+        monkeypatch.setattr("os.sched_getaffinity", lambda _: set(range(cores)))
+        return estimate(task, lambda at: task.figures(said[at], labels[at], "x", ()), np.arange(60))
+
+    monkeypatch.setattr("splitledger.learning.intervals._FEWEST_FOR_THREADS", 0)
+    assert figures(3) == figures(1)

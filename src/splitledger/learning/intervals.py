@@ -16,9 +16,12 @@ studentised one. journal/evaluating.md has the coverage of each method.
 
 import collections
 import functools
+import itertools
 import math
+import os
 import statistics
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import numpy as np
@@ -32,6 +35,8 @@ RESAMPLES = 1000
 _Z = 1.96
 FEWEST_TO_VARY = 3  # patients, whose resamples say anything of a mean's spread
 LEAST_MEASURABLE = 0.9  # of the resamples. With less, the figure rests on one or two patients.
+_MOST_THREADS = 8
+_FEWEST_FOR_THREADS = 10_000  # studies. NumPy holds the interpreter's lock for most of less work.
 
 Measuring = Callable[[Indices], Mapping[str, Measure]]  # of the studies with these numbers
 
@@ -61,8 +66,8 @@ def estimate(
     )
     drawn = collections.defaultdict[tuple[str, str], list[float]](list)
     infinite = collections.defaultdict[tuple[str, str], list[float]](list)
-    for rows in resampled(groups, resamples):
-        for place, value in _measured(key, measuring(rows), lambda e: not math.isnan(e)).items():
+    for measures in _side_by_side(measuring, resampled(groups, resamples), len(groups)):
+        for place, value in _measured(key, measures, lambda e: not math.isnan(e)).items():
             (drawn if math.isfinite(value) else infinite)[place].append(value)
 
     def with_interval(finding: str, name: str, value: float | None) -> Estimate:
@@ -124,6 +129,19 @@ def resampled(groups: Indices, count: int, seed: int = 0) -> Iterator[Indices]:
     for _ in range(count):
         times = np.bincount(chance.integers(patients, size=patients), minlength=patients)
         yield np.repeat(np.arange(len(groups)), times[groups])
+
+
+def _side_by_side(
+    measuring: Measuring, draws: Iterator[Indices], studies: int
+) -> Iterator[Mapping[str, Measure]]:
+    """Keeps their order, so that no figure depends on the number of cores."""
+    count = min(_MOST_THREADS, len(os.sched_getaffinity(0)))
+    if count == 1 or studies < _FEWEST_FOR_THREADS:
+        yield from map(measuring, draws)
+        return
+    with ThreadPoolExecutor(count) as threads:
+        while some := [*itertools.islice(draws, 8 * count)]:  # all of them would fill the memory
+            yield from threads.map(measuring, some)
 
 
 def _measured(
