@@ -187,22 +187,14 @@ def _slope(values: Floats, has: np.ndarray) -> float | None:
     """
     within = values.astype(np.float64).clip(np.nextafter(0, 1), np.nextafter(1, 0))
     odds = np.log(within / (1 - within))
-    with_it, without = odds.compress(has), odds.compress(~has)
-    if with_it.min() >= without.max() or with_it.max() <= without.min():
+    if odds[has].min() >= odds[~has].max() or odds[has].max() <= odds[~has].min():
         return None
-    # The sums are written out, as each of a thousand resamples takes several steps.
-    odds -= (middle := odds.mean())
-    squares, fitted = np.square(odds), np.zeros(2)
-    wanted = np.array([len(with_it) - len(without), 2 * (with_it - middle).sum()])
+    inputs, fitted = np.stack([np.ones_like(odds), odds - odds.mean()]), np.zeros(2)
     for _ in range(_NEWTON_STEPS):
-        leaning = np.tanh(odds * (fitted[1] / 2) + fitted[0] / 2)  # twice the chance, less 1
-        slack = 1 - np.square(leaning)
-        mixed = slack @ odds
-        curvature = np.array([[slack.sum(), mixed], [mixed, slack @ squares]]) / 4
-        gradient = (wanted - [leaning.sum(), leaning @ odds]) / 2
-        fitted += (step := np.linalg.solve(curvature + _TINY * np.eye(2), gradient))
+        chances = (1 + np.tanh(fitted @ inputs / 2)) / 2
+        curvature = (inputs * (chances * (1 - chances))) @ inputs.T + _TINY * np.eye(2)
+        fitted += (step := np.linalg.solve(curvature, inputs @ (has - chances)))
         if np.abs(step).max() < 1e-3:  # so that the next would be about a millionth
-            sure = within != values
-            is_known = (np.abs(has[sure] - (1 + leaning[sure]) / 2) < 1e-3).all()
+            is_known = (np.abs(has - chances)[within != values] < 1e-3).all()
             return float(fitted[1]) if is_known else None
     return None
