@@ -91,12 +91,13 @@ def of_a_baseline(baseline: KeptBaseline, hospital: str, split: Split) -> Predic
     studies, trunk = baseline.held_out(hospital, split), Trunk(model.job)
     site = BottomAndHead(model.job, model.job.hospitals[0], model.secret, studies)
     try:
-        held_out = site.held_out(held_out_results(site, model.own_part, trunk, trunk_part))
+        results = held_out_results(site, model.own_part, trunk, trunk.served(trunk_part))
     except NonFiniteError:
         raise FatalError(
             f"{baseline.root} gives NaN or infinity for held-out studies of {hospital}. Check that "
             "they are scaled as in training."
         ) from None
+    held_out = site.held_out(results)
     made_by = f"{baseline.kind} baseline, after epoch {kept.epoch}"
     best_epoch = kept.epoch if model.job.training.keeps_best else None
     identities = studies.held_out_identities()
