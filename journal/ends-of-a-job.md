@@ -4,7 +4,7 @@
 steady speed. We suspected polls, fixed sleeps, the last round and the filing of parts.
 
 **That was wrong. Both ends are work, and the cores are full throughout.** The one real fault was that final scores got in the way of
-settling. It is mended, but the ends still cost the main job over 6 s on one machine.
+settling. It is mended, but the ends still cost the main job over 6 s on one machine. [Forks](#hospitals-start-as-forks) have since taken most of the start away.
 
 ## Where the time goes
 
@@ -38,6 +38,24 @@ No change alters a bit of any model or score.
 | While a trunk's running statistics are measured, the next batch's bottom runs. | It hides 31 of 32 bottoms behind the wire, by count. We did not time it, and the stand-in has no such statistics. |
 
 A hospital waits at most as long as its own part took, and at most 10 s. So one that is slow or away delays the others' scores little.
+
+## Hospitals start as forks
+
+A later profile showed that a hospital's start is almost only imports. So `run` now starts one process that makes them, and each hospital's first process is a fork of that
+one (`cluster/forking.py`, 072049ef). A hospital restarts as before. Servers are not forked, as their numerics may differ, and they now take longest to start.
+
+`python -m benchmarks.ends --steps 6000 --held-out 32` ran in turn without and with the forks, on 32 cores of a virtual Zen 3. The second version also has [the new event loop](event-loops.md).
+**The host was so busy that the cores waited for it 690 to 2,300 s in each run,** and less in each later run, which favours the second version. So the speeds show nothing, and the start is longer than on a quiet machine.
+
+| | without | with |
+|---|---|---|
+| from the first hospital's first submission to the last one's, s | 9.9, 4.6, 3.7 | 0.7, 1.0, 0.5 |
+| steps saved in the first three seconds | 0, 8, 34 | 113, 98, 146 |
+| from the last saved step to the complete snapshot, s | 11.6, 8.1, 7.8 | 8.3, 5.6, 7.0 |
+| processor time of the whole command, s | 2,130, 1,876, 1,852 | 1,749, 1,688, 1,731 |
+| steps a second over the whole job | 45.0, 63.5, 71.9 | 64.2, 75.1, 76.3 |
+
+The end is as it was. With 5 hospitals and 2 servers on four cores of a Zen 5 it took 1.9 s, of which 1.55 s were the passes that settle, at 38 CPU ms each, on full cores.
 
 ## What we did not keep
 

@@ -100,6 +100,20 @@ Only the third pair had its host to itself. In the others the cores waited for t
 So homes cost this machine no speed, and gain none that we can show. The servers' event loops took 25.0 and 26.1 ms a step, so the messages and timers that went were not what they spend it on.
 The longest gap is worse.
 
+### The longer gap
+
+We had guessed that small sites get ahead, and then wait out the longest spacing. That was only the least of three causes. The simulator showed the longer gap once the stages of `--cores 32 --share 0.04` took
+log-normal times, with a median of 44 ms and a σ of 0.5. We then listed what held back each long wait.
+
+| cause | mend (72e0a1f2) |
+|---|---|
+| A pass that lags over twice the best counts as several turns, and put off the time at which its site is overdue by as much. | A lag under half of `reclaim_s` no longer does. |
+| That time follows from the steps of the sites at a server, also of large ones that are nearly done. | They count as no more than the server's share of the job. |
+| A site's last steps are spaced by up to 2 s. | None |
+
+The longest gap was 2.17 and 1.85 s with two seeds, and is now 1.73 and 1.78 s. The job takes 25.4 to 25.5 s either way. We did not try the two mends apart. Also calling a site overdue half a step early gave 1.66 and 2.09 s,
+in a version that allowed only shorter hitches. Allowing any lag that is not *late* let twelve almost slow sites add up to a gap of 3.7 s, though that test also failed without the change at the time.
+
 ## Beside slow, stalled and hostile nodes
 
 | in the simulator | before | now |
@@ -117,8 +131,7 @@ The figures for "before" are from [earlier](fewer-rules.md) [entries](scheduler.
   keeps most rooms for 8 s. Mending either alone left 3.8 and 4.3 s. The timetable now mends both while four or more sites have just turned late, and passes all ten cases.
 - **The server's link.** `_upload_s` is 0, and nothing reads `Claim.rank`, until the transport measures that link. Measure them on real links before keeping them: the simulator shows no gain.
   If there is none there either, delete both.
-- **The longer gap on one machine.** We have not found its cause. Our guess is that a server with two or three sites shares its turns less exactly than one queue of forty did, so that small sites
-  get ahead and then wait out the longest spacing, of 2 s. Log each site's spacing at its gaps. If that is it, try a longest spacing of `LATE_S`.
+- **The longer gap on one machine** is [mended in part](#the-longer-gap), and has not been measured again on a quiet machine.
 - **A server that fails every 30 s** was played only with the faults of the first two rows above: 57.8 s for bytes of 36.2 s, with no calm run to compare. Run
   `--share 0.15` with and without `--failing-s 30`.
 - **A hospital that leaves its home for a slow path** is still counted there, and its refuge is overloaded for a minute. The plan should take the refuge for its home.
