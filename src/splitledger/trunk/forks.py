@@ -89,6 +89,7 @@ _ERRORS = {each.__name__: each for each in (ModelError, NonFiniteError, BadInput
 _ANSWERS = Answer | Made
 
 _Hear = Callable[[Made], None] | None
+_Meanwhile = Callable[[], None] | None  # is called once the fork has its order
 
 
 def beside_a_pass(weights_bytes: int) -> int:
@@ -110,6 +111,7 @@ class ForkedTrunk:
         self._job, self._aside = job, str(aside.absolute()) if aside else None
         self._idle: dict[str, list[_Fork]] = collections.defaultdict(list)
         self._idle_rooms: list[_Room] = []
+        self._for_served: list[memoryview] = []  # of the round that is being applied
         self._rooms: set[int] = set()  # the numbers of all, idle or not
         self._room_numbers, self._head_starts = itertools.count(), itertools.count(1)
         self._choosing = threading.RLock()  # among the idle forks
@@ -206,7 +208,20 @@ class ForkedTrunk:
         return self._built[1]
 
     def served(self, state: Buffer) -> Buffer:
-        return served_of(shared_memory.checked(state), shared_memory.allocate)
+        return served_of(shared_memory.checked(state), self._allocate_served)
+
+    def _allocate_served(self, size_bytes: int) -> memoryview:
+        with contextlib.suppress(IndexError):
+            if len(ready := self._for_served.pop()) == size_bytes:
+                return ready
+        return shared_memory.allocate(size_bytes)
+
+    def _make_room_for_served(self) -> None:
+        """Fresh pages cost ten times the filling, so they are had while the fork computes."""
+        with contextlib.suppress(MemoryError):
+            room = self._allocate_served(self.served_bytes)
+            np.frombuffer(room, np.uint8)[:: mmap.PAGESIZE] = 0
+            self._for_served.append(room)
 
     def shared(self, served: Buffer) -> Buffer:
         return shared_memory.shared(served)
@@ -253,7 +268,8 @@ class ForkedTrunk:
 
     def advance_in_place(self, state: Buffer, total: Buffer, facts: RoundFacts) -> Buffer:
         own = shared_memory.changeable(state)
-        return self._for_rounds(Order("apply", facts=facts), own, total) or own
+        order = Order("apply", facts=facts)
+        return self._for_rounds(order, own, total, meanwhile=self._make_room_for_served) or own
 
     def set_aside(self, data: Buffer) -> Buffer:
         return shared_memory.set_aside(self._aside, data)
@@ -266,10 +282,13 @@ class ForkedTrunk:
     def is_spoilt(self, state: Buffer) -> bool:
         return is_halted(state)
 
-    def _for_rounds(self, order: Order, state: Buffer, *more: Buffer) -> Buffer:
+    def _for_rounds(
+        self, order: Order, state: Buffer, *more: Buffer, meanwhile: _Meanwhile = None
+    ) -> Buffer:
         fork = self._take("rounds")
         try:
-            return shared_memory.checked(fork.ask(order, shared_memory.checked(state), *more)[1])
+            _, result = fork.ask(order, shared_memory.checked(state), *more, meanwhile=meanwhile)
+            return shared_memory.checked(result)
         finally:
             self._idle["rounds"] = [fork]  # a second would keep its owners' memory too
 
@@ -410,10 +429,12 @@ class _Fork:
         return False
 
     def asking(
-        self, order: Order, *blobs: Buffer, hear: _Hear = None
+        self, order: Order, *blobs: Buffer, hear: _Hear = None, meanwhile: _Meanwhile = None
     ) -> Call[tuple[Answer, Buffer]]:
         try:
-            answer, result = yield from self._watching(self._exchanging(order, blobs, hear))
+            answer, result = yield from self._watching(
+                self._exchanging(order, blobs, hear, meanwhile)
+            )
         except BaseException as error:
             self.close()  # or the next pass could be given this one's answer
             if isinstance(error, OSError | MemoryError):
@@ -428,10 +449,12 @@ class _Fork:
     ask = blocking(asking)
 
     def _exchanging(
-        self, order: Order, blobs: Sequence[Buffer], hear: _Hear
+        self, order: Order, blobs: Sequence[Buffer], hear: _Hear, meanwhile: _Meanwhile
     ) -> Call[tuple[Answer, Buffer]]:
         self._pid = self._pid or (yield from receiving(self._socket, Forked))[0].pid
         yield from sending(self._socket, order, *blobs)
+        if meanwhile:
+            meanwhile()
         while True:
             yield Wait(self._socket)  # as a read would come too early
             answer, [result] = yield from receiving(self._socket, _ANSWERS)
