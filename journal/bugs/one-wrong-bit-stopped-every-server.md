@@ -12,7 +12,7 @@ any step that gave another result.
 gives up when two agree. A snapshot's version is served from the snapshot. A coordinator that cannot make a snapshot's trunk leaves that snapshot incomplete, and goes on.
 A hospital whose step differs names the server that computed the step, and blames a study only if its fingerprint shows a change. Without a fingerprint, it says that it cannot tell.
 
-**What remains.** The wrong bit is still saved, and a hospital that has no mirror cannot rebuild past it. If the coordinator is replaced before the next checkpoint, up to 15 rounds later,
-its successors cannot make the current state, and stop. Both need each round to be checked before it counts.
+**What remains.** A wrong bit in a round no longer counts, as [each round is made in two zones](../fast-rounds.md). One in a pass is still saved, and a
+hospital that has no mirror cannot rebuild past that step.
 
 **The test.** `tests/simulation/test_wrong_bits.py`.

@@ -111,7 +111,7 @@ class Checks:
                 for server in self._awaited(check):
                     self._rest(server, SUSPECT_S)
                     wait_s, self._waited_s = 2 * wait_s, now_s() - began_s
-                if not await self._ask_another(check, own, candidates):
+                if not await self._ask_another(check, candidates):
                     return False
                 late_s = now_s() + wait_s
         self._waited_s = now_s() - began_s
@@ -168,7 +168,7 @@ class Checks:
             if server not in check.answers and self._failed_s.get(server, -math.inf) <= asked.at_s
         ]
 
-    async def _ask_another(self, check: Check, own: RoundDigests, candidates: list[str]) -> bool:
+    async def _ask_another(self, check: Check, candidates: list[str]) -> bool:
         """Returns False if no further answer could confirm this server's digests."""
         peers, helpers, taken = self._peers, check.own.side.helpers, check.helpers
         differing = {server: theirs for server, theirs in check.answers.items() if theirs}
@@ -227,6 +227,7 @@ class Checks:
             return
         if theirs == check.agreed:
             self._resting_until_s.pop(server, None)
+            self._failed_s.pop(server, None)
         elif self._peers.is_live(server):
             self._versions.send(request.version, server)
         if theirs and theirs != check.agreed:

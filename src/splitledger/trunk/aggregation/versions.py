@@ -108,7 +108,7 @@ class Versions:
     def send(self, version: int, server: str) -> None:
         """Sends a version to a checker that has failed to make it, unless a later one is due."""
         held = self._offers.get(version) or (self.newest.version == version and self.newest)
-        if held:
+        if held and max(self._offers, default=0) <= version:
             self._to_spread.setdefault(server, (Version(version), held.weights))
             self._offered.notify()
 
