@@ -1,0 +1,136 @@
+# Fast rounds
+
+**The problem.** One coordinator made each round, in 2.3 s for ResNet-50 on three servers and in 5.8 s on sixteen. The target is 85 steps a
+second on sixteen servers with 10 Gbit/s. A checker in another zone repeated the optimiser's step, but on the coordinator's sum. So one
+server that added wrongly still spoilt a version, and only a replay of the whole folder would have found that.
+
+**The decision.** The coordinator and two checkers, in three zones, each add up and apply every round (3edd41cc). A trunk of up to 2 MiB has one
+checker. Each of these *appliers* gets its subtotals from helpers that no other applier uses. The round is proposed once one checker has the
+same digests of the sum, the weights and the state. The design that lost, an owner for each slice, is in `benchmarks/round_designs.py`
+(ce0fe415). **Owners are the quicker design.** The section on the choice says why they lost.
+
+All times are from four virtual cores of an AMD EPYC (Zen 5, AVX-512). The other 28 were busy with other work, at a load of 20 to 60.
+
+## The roofline
+
+W is the size of the weights, 94 MB for ResNet-50. A round has at most 47 steps, so at 85 steps a second one must close every 0.55 s. In that
+time a link carries 7.35 W each way. The steps themselves take 2.8 W of that at each of sixteen servers: 0.8 W for the cut, and 2.0 W for the
+replicas of groups of three.
+
+| For one round of ResNet-50 | The least | Measured |
+|---|---|---|
+| Muon's products, 172 GFLOP at 173 GFLOP/s | 0.99 s of a core | 1.13 s |
+| the whole update on one core, with 13 more passes over W | | 1.42 s |
+| its longest matrix, 2,048 × 1,024, which one thread computes | 0.25 s | 0.33 s |
+| the version: weights and leads are read, and W is written | 0.01 s | 0.11 s in fresh pages, and now 0.015 s |
+| BLAKE3 of the version, and of the state of 3 W | | 0.02 s and 0.05 s |
+| one W over a link | 0.075 s | not measured |
+
+So the arithmetic is at 70% of a core's peak, and takes 2.6 cores at each applier at the target. What binds is the longest matrix, because each
+round needs the one before, and the busiest link. No design that divides by tensors shortens the first. ViT-B/16 has 1,101 GFLOP and takes 9.0 s
+of a core, but its longest matrix takes only 0.26 s.
+
+## The two designs
+
+`python -m benchmarks.round_designs resnet50 --servers 3 --sums 4 --rounds 1`, and with `--servers 16 --sums 15`, on two cores. Each design ran three times in
+turn. The servers are processes with plain TCP and real files, and there is no ledger. Both designs ended with the same version at every
+server. Owners are checked too: a server in another zone makes each slice again, from subtotals of its own zone.
+
+| For one round | 3 servers: appliers | owners | 16 servers: appliers | owners |
+|---|---|---|---|---|
+| processor s, busiest server | 1.69, 1.68, 1.68 | 1.22, 1.11, 1.09 | 2.55, 1.78, 1.86 | 1.07, 0.88, 0.85 |
+| processor s, all servers | 4.9, 4.9, 4.9 | 3.6, 3.2, 3.0 | 10.4, 7.5, 7.8 | 10.1, 9.7, 8.0 |
+| W over the busiest link, one way | 2.0 | 0.84 | 5.0 | 2.0 |
+| W between all servers | 2.0 | 2.0 | 29.0 | 23.1 |
+| W between zones | 2.0 | 2.0 | 10.0 | 10.6 |
+| W written, busiest server and all | 1.0, 3.0 | 1.0, 3.0 | 1.0, 3.0 | 0.35, 3.0 |
+| messages | 4 | 9 | 31 | 386 |
+| wall s on the two cores | 2.6, 2.7, 2.5 | 1.9, 1.7, 1.6 | 5.4, 4.0, 4.0 | 5.2, 4.9, 4.1 |
+
+**These rates are projected,** for sixteen servers with 10 Gbit/s, ten free cores at each applier, and rounds of 47 steps. None was measured.
+
+| Steps a second of ResNet-50 | before | appliers | owners |
+|---|---|---|---|
+| W over the busiest link, with the steps' own and a share of the checkpoints | 11.1 | 8.1 | 4.9 |
+| the rate that this link allows | 56 | 77 | 127 |
+| seconds from one round to the next, with a share of the checkpoints | 0.66 | 0.56 | about 0.4 |
+| the rate that this chain allows | 71 | 84 | about 115 |
+
+**So the product is projected at 77 steps a second, and misses the target of 85.** The busiest link is the coordinator's, on the way out: 2.8 W for the sum's
+replicas, 2 W for the version and 0.5 W for checkpoints. The figure assumes that the coordinator runs a full share of the steps. With
+`training.round_steps = 32`, both bounds would pass 85. We have not measured what such rounds cost in accuracy.
+
+## The choice
+
+Owners would make the target, and appliers come to nine tenths of it. We kept appliers all the same.
+
+- With owners, every round waits for all sixteen servers. Any loss moves two slices to servers that must compute up to 15 rounds again. With appliers, a round
+  needs the coordinator and one of two checkers, and whoever takes over has the state.
+- A user's optimiser may look across tensors, and cannot be sliced. The stand-in would pay for 386 messages several times a second. Both would need the
+  appliers' path too, so owners would be a second mechanism and not a replacement.
+- The log names the digests of a whole sum and a whole checkpoint. Slices would need new entries, and a second reader for `verify`, `replay` and repair.
+- Three servers with a GPU each are three appliers, with no subtotal or version to send.
+- On processors, 85 steps a second need some 340 cores for passes, so few fleets will meet this bound first.
+
+## What the product gains and pays
+
+The commit before (ca2e12bf, which has the first check) and the new code ran in turn, three times each. The nodes of a run shared the four cores, and filled them.
+
+`python -m benchmarks.networks resnet50 --side 32 --batch 4 --hospitals 4 --measure cluster --seconds 15 --set disks.history_mib=5390 --set training.round_steps=12`
+timed only three to five rounds a run, so the figures are rough. All three servers apply every round in both commits.
+
+| ResNet-50 on three servers | before | after |
+|---|---|---|
+| steps a second | 2.7, 3.2, 4.0 | 4.2, 4.3, 3.7 |
+| servers' processor s beside a pass | 0.97, 0.84, 0.67 | 0.62, 0.62, 0.69 |
+| steps in a round | 13, 14, 14 | 23, 18, 21 |
+| median s for a round | 4.8, 4.3, 3.5 | 5.8, 3.8, 5.0 |
+| median staleness | 32, 34, 31 | 43, 37, 41 |
+| elections without a fault, which we did not trace | 1, 1, 1 | 1, 0, 0 |
+
+A round is no quicker there, as three servers now add up every gradient on the same four cores. Part of the gain in steps comes from the larger rounds, which cost staleness.
+
+`python -m benchmarks.rounds --servers 16 --hospitals 8 --blocks 3 --steps 2400` has a trunk of the stand-in's size, and almost no passes.
+
+| A trunk of 1.3 MB on 16 servers | before | after |
+|---|---|---|
+| steps a second | 38.1, 34.5, 34.6 | 33.2, 34.1, 34.8 |
+| processor ms a step: replicas and rounds | 17.1, 19.4, 18.6 | 21.2, 20.4, 21.5 |
+| processor ms a step: all the rest | 86.4, 95.2, 94.2 | 97.3, 93.9, 91.1 |
+| median staleness | 45, 47, 46 | 46, 46, 45 |
+
+**So a small trunk pays about 2 to 3 ms of processor time a step,** for reading and adding each gradient twice, and for caching all its replicas. That is 2% of this job. The median
+speed fell by 1.4%, which is less than the runs differ.
+
+| Change | What it gains by itself |
+|---|---|
+| Checkers make their own sums | The sums are checked. With three servers a round sends 2 W, where it sent 6 W. This is counted, not timed. |
+| A large version spreads to two children, not four | The coordinator sends 2 W less, and the last of 13 servers has the version after 6 W of a link's time, not 7 W. Also counted. |
+| The version's pages are had while the fork computes | Making the version takes 0.013 to 0.017 s, against 0.108 to 0.122 s, in three rounds each. |
+| A successor proposes the round that it has checked | No applier computes a round twice when the coordinator dies in mid-round. A simulated test counts that. |
+
+## What was deleted, and what stays
+
+The summers' turns, the running subtotals and the flag that cached only the summer's replica are gone. Without running subtotals, lone large steps are
+added up only once their round is due, which we estimate at 0.05 s for each of ResNet-50. Teams stay, as they give each side a holder of every gradient. The order of the
+additions stays too, so the log and stored jobs are as they were. The owners' threads stay, because 1.4 s on one core would allow 33 steps a second.
+
+## What we got wrong
+
+- **"Each applier asks another member of the team."** A server can be first in one shard and second in another. A stuck bit could then spoil both sums alike. So one
+  server chooses all the sides of a round, and a server that has helped the coordinator cannot be its checker.
+- **A spare checker first took any helper that the coordinator did not have.** It shared a faulty one with the first checker, and the two outvoted a sound coordinator for good.
+- **A coordinator that always added wrongly was never replaced.** It began again from the checkpoint after each difference, and that counted as progress.
+- **A doubted checker never got to check its helpers,** as the other checker closed the round first and the gradients were freed. The coordinator now waits for it once.
+- **We took the largest matrices for the slowest.** The three of 512 × 4,608 take 0.11 s each. The cost grows with the cube of the shorter side.
+- **Thin links.** With other messages in a round, two simulated scenes of thin links had gaps of 6.5 s and 5.3 s, where 5 s are allowed. No round was in either gap, and
+  the commit before failed the first scene with five seeds of ten. Both scenes pass with two mends (e7760593). Other seeds still fail:
+  see [the open bug](bugs/servers-on-thin-links-came-and-went.md).
+
+## What is left
+
+- Each applier could store its own sum and checkpoint, which would take 3.3 W off the coordinator's link. The history would then lie on three disks of sixteen, and
+  repair would have to know that.
+- The longest matrix could have several threads, as the chains' bits do not depend on those.
+- Passes, and the sum of a group, are not checked. A server that differs is named only in the coordinator's log, and not by `status`.
+- Nothing has run on separate machines or limited links, the stand-in has not been timed on 32 cores, and a failover has been timed only in the simulator.
