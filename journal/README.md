@@ -202,6 +202,7 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [Three readers' questions](readers.md) | thirty questions, written before the pages were read | trusting the writers |
 | [The docs' site](docs-site.md) | Sphinx with MyST, given the whole repository | Zensical; MkDocs |
 | [A hospital's own limits](own-limits.md) | a valve under TLS, and each rest in the log | counting in TLS; a clamp on the window; comparing clocks |
+| [What limits a job](bottlenecks.md) | the server divides each step's time among stages | sampling waits; reports from hospitals; how full each resource is |
 | [One gate](one-gate.md) | a verdict for each message, from the present policy | restarting from `serve`; the operator's word on the bottom |
 | [Fixed lists](fixed-lists.md) | a manifest of keyed names, applied before any row is read | a copy of the table; the record of sides |
 | [Dropping patients](dropping-patients.md) | a stand-in in each batch, and a checkpoint with the credentials | shorter batches; requiring a mirror |

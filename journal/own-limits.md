@@ -25,7 +25,7 @@ one run each of 12 to 15 s:
 
 | Limit, round trip | Window | Median second | Worst second | Worst 5 s |
 |---|---|---|---|---|
-| 1, 20 ms | clamped (FIRST) | 1.16 | 1.88 | 1.38 |
+| 1, 20 ms | clamped (4a82e0b6) | 1.16 | 1.88 | 1.38 |
 | | **by the buffer** | 0.84 | 1.25 | 0.99 |
 | 20, 20 ms | clamped | 15.7 | 29.7 | 20.2 |
 | | **by the buffer** | 19.3 | 21.2 | 19.7 |

@@ -30,6 +30,8 @@ def test_a_run_follows_its_hospitals_edits(tmp_path: Path) -> None:
         wait_until(lambda: "keeps its last limits: at most 20 Mbit/s" in run.said_by(SITE))
         saved = len(run.history(SITE, "saved"))
         wait_until(lambda: len(run.history(SITE, "saved")) > saved + 4)
+        limited = f"limited by {SITE}'s own limit of 20 Mbit/s"
+        wait_until(lambda: limited in splitledger("status", folder.root).stdout)
         node_file.write_text(good.replace("[limits]\n", f"[limits]\n{hours}"))
         told = f"limited to 20 Mbit/s, outside its hours until {back:%a %-d %b %H:%M}"
         wait_until(lambda: told in splitledger("status", folder.root).stdout)
@@ -51,6 +53,7 @@ def test_a_run_follows_its_hospitals_edits(tmp_path: Path) -> None:
     rest_s = max(later - at for at, later in itertools.pairwise(times))
     assert run.report["longest_healthy_gap_s_by_hospital"][SITE] < rest_s - 1
     assert times[-1] - times[0] - rest_s > 32 * 8 * 2**20 / 20e6  # of its 40 uploads
+    assert run.report["limited_by"]["hospital"] == SITE
     splitledger("verify", folder.root)
 
 

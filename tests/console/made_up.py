@@ -8,6 +8,8 @@ import sys
 import time
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from splitledger.config.job import Job
 from splitledger.console.web.chronicle import Chronicle, Decided, Look
 from splitledger.console.web.metrics import exposition
@@ -28,6 +30,7 @@ from splitledger.protocol.entries import (
     encode,
 )
 from splitledger.protocol.messages import Cause, Disk, Surroundings, Vitals
+from splitledger.protocol.stages import StepTimes
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import Reason, Step, StepId
 from tests.signing import honest
@@ -42,6 +45,7 @@ class MadeUp:
         self.connected, self.waiting = set(job.hospitals), ""
         self.disk = Disk(1 << 30, 99 << 30)
         self.slow: dict[str, Cause] = {}
+        self.times: dict[str, StepTimes] = {}
         self._steps: list[Decided] = []
         self._rounds: list[Closed] = []
         begin = Begin("job", "numerics", metric="AUROC")
@@ -69,7 +73,7 @@ class MadeUp:
         each = Vitals(
             0, 0, True, 0.5, 0, 0, self.waiting, list(self.connected), self.disk, self.slow
         )
-        vitals = dict.fromkeys(self.job.servers, each)
+        vitals = dict.fromkeys(self.job.servers, replace(each, recent_times=self.times))
         around = Surroundings(dict.fromkeys(self.job.members, "follower"))
         self.chronicle.note_all_read(self.time)
         overview = survey(

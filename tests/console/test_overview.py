@@ -24,6 +24,7 @@ from splitledger.protocol.entries import (
     Score,
 )
 from splitledger.protocol.messages import Disk
+from splitledger.protocol.stages import StepTimes
 from tests.console.made_up import DIGEST, MadeUp
 
 JOB = Job(studies=(1 << 20,) * 4, lease_s=10)
@@ -247,3 +248,16 @@ def test_a_hospital_outside_its_hours_is_no_fault_until_it_is_late(tmp_path: Pat
     run.write(Limited(site, Limit(2, 20_000)))
     assert not after(10, *JOB.hospitals[:3]).notices
     assert healths(after(4, *JOB.hospitals)) == ["saving"] * 4
+
+
+def test_the_page_says_what_limits_the_job_while_it_trains(tmp_path: Path, page: Page) -> None:
+    run = MadeUp(JOB, tmp_path)
+    run.save("hospital-0")
+    run.times = {"hospital-2": StepTimes(10, {"link": 8.4, "passes": 1.6}, 40)}
+    run.look()
+    page.goto(run.write_page(tmp_path / "page.html"))
+    expect(page.locator("#limited")).to_contain_text(
+        "limited by hospital-2's link: 84% of its step"
+    )
+    run.write(Pause(0))
+    assert not run.look().limited_by

@@ -25,7 +25,7 @@ RSS_SLACK_MIB = 256  # versions, sums and kernels, none of which grow with the l
 _STEP = r"\[\[H N N\] N\]"
 _STEPS = rf"\[({_STEP} ?){{0,64}}\]"
 _SAYINGS = re.compile(
-    rf"\[(Ask \[N N\] N N N N|Recompute N N (True|False) (None|D) (True|False)"
+    rf"\[(Ask \[N N\] N N N N N N|Recompute N N (True|False) (None|D) (True|False)"
     rf"|Activations N (None|\[{_STEP} N S\]) None"
     rf"|FeatureGradient None|Vote {_STEP} N N D D S"
     r"|Follow N N D (True|False)|AskRevoked \[N N N\]|AskSnapshots|Failure R"
@@ -161,6 +161,8 @@ def numbers(evidence: Evidence, *_):
             lease_s = ask["message"][4]
             if not (lease_s == math.ceil(job.lease_s) if job.lease_s else 10 <= lease_s <= 3600):
                 yield f"{life.node} asked for a lease of {lease_s} s"
+            if ask["message"][6] not in range(0, 101, 10) or ask["message"][7] % 10:
+                yield f"{life.node} told how busy it is more exactly than it need"
         for entry in (frame["message"][1] for frame in life.frames("sent", "Propose")):
             if entry[0] == "Join" and entry[6] not in (0, evidence.studies[life.node]):
                 yield f"{life.node} said that it has {entry[6]} studies"

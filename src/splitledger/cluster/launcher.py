@@ -25,6 +25,7 @@ from splitledger.cluster.preparation import prepared, write_node_files
 from splitledger.cluster.processes import Command, NodeProcess, node_command, variables_of
 from splitledger.cluster.progress import Progress
 from splitledger.cluster.resuming import check_finished, has_lost_a_model
+from splitledger.cluster.step_times import StepTimesOfARun
 from splitledger.concurrency import Signal, every, first_cause, now_s, race, stop
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job
@@ -154,6 +155,7 @@ class Cluster:
         self._drill = Drill(
             job, folder, logbook, self.nodes, links, operator, self.progress, changed
         )
+        self._step_times = StepTimesOfARun(logbook.step_times)
         self._is_drill_over = False
         self.is_over = is_over  # and no node has anything to make again
 
@@ -163,6 +165,7 @@ class Cluster:
     async def finish(self) -> None:
         """Returns when the final snapshot is complete and every node has caught up with it."""
         await self.changed.until(lambda: self.is_over or self._has_settled())
+        self._note_step_times()
         if self.job.disks.history_mib and not self.is_over:
             with contextlib.suppress(TimeoutError):  # which costs only room on the disk
                 await asyncio.wait_for(self._until_pruned(), _START_S)
@@ -357,9 +360,14 @@ class Cluster:
         while await self.changed.until(lambda: resting() != outages.keys()):
             for name in resting() - outages.keys():
                 outages[name] = contextlib.ExitStack()
-                outages[name].enter_context(self.logbook.outage(name, restarts=False))
+                outages[name].enter_context(self.logbook.outage(name, False, is_rest=True))
             for name in outages.keys() - resting():
                 outages.pop(name).close()
+
+    def _note_step_times(self) -> None:
+        for name in self.job.servers:
+            if (node := self.nodes.get(name)) and (status := self.progress.status_of(node)):
+                self._step_times.note(name, status.whole_times)
 
     def _roll(self) -> Roll:
         sites = [node for name, node in self.nodes.items() if name in self.job.hospitals]
@@ -373,6 +381,7 @@ class Cluster:
             for place, node in enumerate(self.nodes.values()):
                 node.measure(is_thorough=(int(now_s()) + place) % _THOROUGH_EVERY_S == 0)
             stretch.end = time_of_day_s()
+            self._note_step_times()
             try:
                 self.logbook.save(self.folder)
                 if self.job.retire_after_s:

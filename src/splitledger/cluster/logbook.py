@@ -15,6 +15,7 @@ from splitledger.config.names import Sites
 from splitledger.config.scans import Scans
 from splitledger.config.versions import LOGBOOK
 from splitledger.errors import BadInputError
+from splitledger.protocol.stages import StepTimes
 from splitledger.storage.files import write_durably
 
 EVERY_NODE = "*"  # whose outage a pause of the run is
@@ -35,6 +36,7 @@ class Outage(msgspec.Struct):
     restarts: bool
     start: float
     end: float | None = None  # None if it lasted until the launcher stopped
+    is_rest: bool = False  # and no fault: the hospital is outside its hours
 
 
 class Stretch(msgspec.Struct):
@@ -67,6 +69,9 @@ class Logbook(msgspec.Struct):
     stretches: list[Stretch] = []
     fired: list[Fired] = []
     usage: dict[str, Usage] = {}
+    step_times: dict[
+        str, dict[str, StepTimes]
+    ] = {}  # by server and hospital, over all their starts
     admitted: Sites = ()  # with the next, the nodes that it has set up since the start
     added_servers: int = 0
     seen: tuple[int, bytes] | None = None  # of the log. If every node forgets, only we can notice.
@@ -92,8 +97,8 @@ class Logbook(msgspec.Struct):
         write_durably(logbook_path(folder), msgspec.json.encode(self))
 
     @contextlib.contextmanager
-    def outage(self, node: str, restarts: bool) -> Iterator[None]:
-        outage = Outage(node, restarts, time_of_day_s())
+    def outage(self, node: str, restarts: bool, is_rest: bool = False) -> Iterator[None]:
+        outage = Outage(node, restarts, time_of_day_s(), is_rest=is_rest)
         self.stretches[-1].outages.append(outage)
         yield
         outage.end = time_of_day_s()

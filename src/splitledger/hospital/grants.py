@@ -50,6 +50,7 @@ class Grants:
     _state: HospitalState
     _lease_s: Callable[[], float]
     _waits: Waits
+    _busy_percent: Callable[[], int] = int
 
     def __post_init__(self) -> None:
         self._changed = Signal()
@@ -61,12 +62,15 @@ class Grants:
         self._newest = -1  # of all that have ever been ready
         self._expected: dict[int, int] = {}  # for each step to come: how many are decided by then
         self._is_prompt = False  # in making the last step ready
+        self._ready_after_s = 0.0  # from when its place came free, so with the update before it
+        self._ended: dict[int, tuple[float, float]] = {}  # by sequence: when, and after how long
 
     @contextlib.asynccontextmanager
     async def taken(self, sequence: int, ready_after_s: float) -> AsyncIterator[Granted]:
         """Waits for a grant for this step, which is ready to send its activations."""
         self._expected = {at: of for at, of in self._expected.items() if at > sequence}
         self._ready.append(sequence)
+        self._note_ready(sequence, ready_after_s)
         self._newest, self._is_prompt = sequence, ready_after_s < timing().reclaim_s / 8
         self._changed.notify()
         try:
@@ -82,6 +86,14 @@ class Grants:
                 yield granted
         finally:
             self._under_way -= 1
+            self._ended[sequence] = now_s(), now_s() - granted.granted_s
+
+    def _note_ready(self, sequence: int, making_s: float) -> None:
+        """A place that was free for far longer than a step takes was free in a pause or a rest."""
+        before = sequence - self._places.most_steps
+        ended_s, took_s = self._ended.get(before, (now_s(), 0.0))
+        self._ended = {at: of for at, of in self._ended.items() if at > before}
+        self._ready_after_s = max(making_s, min(now_s() - ended_s, making_s + 10 * took_s))
 
     @property
     def has_lanes(self) -> bool:
@@ -156,6 +168,8 @@ class Grants:
                 decided,
                 as_asked(lease_s),
                 microseconds(self._boundary.lanes.payload_s),
+                self._busy_percent(),
+                min(10 * round(100 * self._ready_after_s), MOST_NUMBER),
             )
             async with exchange.bounded(lease_s):
                 if redirect := await exchange.ask(ask):

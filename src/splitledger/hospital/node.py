@@ -137,6 +137,7 @@ class HospitalPorts:
     note_resting: Callable[[], None] = lambda: None  # only a pause or its hours hold it back
     limits: Callable[[], Limits] | None = None  # as its node file has them now
     time_s: Callable[[], float] = time.time  # of day, which only its hours go by
+    busy_percent: Callable[[], int] = int  # as in `Ask`
 
 
 class Hospital:
@@ -182,7 +183,7 @@ class Hospital:
         self._places = places = Places(in_flight)
         self._gauge = gauge = LeaseGauge(job.lease_s)
         self._grants = grants = Grants(
-            boundary, places, servers, state, lambda: gauge.lease_s, waits
+            boundary, places, servers, state, lambda: gauge.lease_s, waits, ports.busy_percent
         )
         computing = Computing(job, workers, store)
         self._attempts = Attempts(

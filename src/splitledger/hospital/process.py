@@ -52,6 +52,7 @@ from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import network_of
 from splitledger.learning.network.check import check_last_batch
 from splitledger.learning.terms import own_terms
+from splitledger.monitoring.cores import OwnThreads
 from splitledger.outcomes import Flag, tell_parent
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in, usable_memory_bytes
 from splitledger.protocol.accounts import Batches
@@ -241,6 +242,7 @@ async def _take_part(
             ports = replace(ports, is_served=turn is not None and not has_ended)
             ports = replace(ports, job_records=JobRecordFiles(credentials.folder))
             ports = replace(ports, require_consent=require_consent, limits=limits)
+            ports = replace(ports, busy_percent=OwnThreads(config.threads).busy_percent)
             ports = replace(ports, in_flight=in_flight, checks_log=checks_log)
             ports = replace(ports, note_resting=lambda: tell_parent(Flag.RESTING))
             ports = replace(ports, take_drop=take_drop if is_dropping else None)

@@ -25,3 +25,20 @@ class Cores:
         times = enumerate(psutil.cpu_times(percpu=True))
         own = (of for core, of in times if core in self._allowed)
         return sum(of.user + of.nice + of.system + of.irq + of.softirq + of.steal for of in own)
+
+
+class OwnThreads:
+    """Measures how busy this process keeps the threads that it may compute on, and nothing else."""
+
+    _EVERY_S = 1.0
+
+    def __init__(self, threads: int) -> None:
+        self._usable = min([threads, len(os.sched_getaffinity(0)), *core_quotas()])
+        self._looked_s, self._busy_s, self._percent = time.monotonic(), time.process_time(), 0
+
+    def busy_percent(self) -> int:
+        if (took_s := time.monotonic() - self._looked_s) >= self._EVERY_S:
+            share = (time.process_time() - self._busy_s) / (self._usable * took_s)
+            self._looked_s, self._busy_s = time.monotonic(), time.process_time()
+            self._percent = min(100, 10 * round(10 * share))
+        return self._percent

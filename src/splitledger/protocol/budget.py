@@ -16,6 +16,7 @@ from dataclasses import dataclass, field
 
 from splitledger.config.timing import timing
 from splitledger.protocol.models import TrunkModel
+from splitledger.protocol.stages import Stage, Turn
 
 # Of the trunk's weights: one as they were built, three in the latest state, two for its owners,
 # three versions, and three for sums and replicas.
@@ -90,6 +91,18 @@ class Claim:
     is_uploaded: bool = False
     is_answered: bool = False  # the hospital has been sent all, so only servers keep it waiting
     drop_graph: Callable[[], None] | None = None  # while its workspace only waits for the head
+    # These are only for `stages.py`.
+    waits_s: dict[Stage, float] = field(default_factory=dict)
+    held_by: tuple[Stage, float] | None = None  # what it waits for, and since when
+    workspace_s: float = 0.0
+    turns_s: dict[Turn, tuple[float, float]] = field(default_factory=dict)
+
+    def note_wait(self, stage: Stage, now_s: float) -> None:
+        """Ends its wait for one cause, and begins that for another."""
+        if self.held_by:
+            before, since_s = self.held_by
+            self.waits_s[before] = self.waits_s.get(before, 0.0) + now_s - since_s
+        self.held_by = stage, now_s
 
     @property
     def is_step(self) -> bool:

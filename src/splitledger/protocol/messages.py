@@ -46,6 +46,7 @@ from splitledger.protocol.notices import Answer, Notice, RunId, ServerName, Site
 from splitledger.protocol.release import NUMBERS
 from splitledger.protocol.roster import Roster
 from splitledger.protocol.snapshots import Snapshot
+from splitledger.protocol.stages import StepTimes
 from splitledger.protocol.steps import (
     UNSIGNED,
     Blob,
@@ -97,6 +98,8 @@ class Ask(Tagged, frozen=True):
     # What the server is to grant, unless its job sets `lease_s`.
     lease_s: Annotated[int, msgspec.Meta(ge=1, le=LONGEST_LEASE_S)] = USUAL_LEASE_S
     crossing_us: Number = 0  # that a payload takes on the hospital's link, if it knows
+    busy_percent: Annotated[int, msgspec.Meta(ge=0, le=100)] = 0  # of its process's own threads
+    ready_ms: Number = 0  # that its last step took to be ready once its place was free, in tens
 
 
 class Recompute(Tagged, frozen=True):
@@ -712,6 +715,8 @@ class Status(Tagged, frozen=True, kw_only=True):
     spared: list[int] = []  # as in `State`
     doubted_mirrors: list[str] = []  # likewise
     limits: dict[str, Limit] = {}  # of the hospitals that have ever stated one, and are not retired
+    recent_times: dict[str, StepTimes] = {}  # of the hospitals' steps at this server
+    whole_times: dict[str, StepTimes] = {}  # likewise, since its process began
 
     def unmirrored(self, number: int) -> list[str]:
         """Returns the hospitals that could not rebuild a lost disk after pruning to a snapshot."""
@@ -745,6 +750,7 @@ class Vitals(msgspec.Struct, frozen=True):
     hospitals: list[str] = []  # that have lately been here
     disk: Disk | None = None
     slow: dict[str, Cause] = {}  # as in `Status`
+    recent_times: dict[str, StepTimes] = {}  # likewise
 
 
 class Examined(Tagged, frozen=True):

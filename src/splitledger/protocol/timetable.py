@@ -41,6 +41,7 @@ from splitledger.config.timing import (
 )
 from splitledger.protocol.budget import Budget, Claim, workspaces_for
 from splitledger.protocol.messages import Plan
+from splitledger.protocol.stages import Stage
 from splitledger.protocol.state import State
 
 HEADROOM = 0.9  # of the job's cycle, so that an estimate that is a little high costs no speed
@@ -100,6 +101,7 @@ class Situation(NamedTuple):
     share: float = 1.0  # of the job's steps that this server is to run
     unlogged: int = 0  # its steps that have voted, and are not in the log yet
     upload_s: float = 0.0  # for which one payload fills its inbound link
+    held_by: Stage = "credits"  # why it offers no credits, if it offers none
 
 
 @dataclass
@@ -128,6 +130,7 @@ class Timetable:
         self._lags_s: dict[str, float] = {}  # of the sites that are here
         self._longest_s, self._surprised = math.inf, 0
         self._short: list[Claim] = []  # those that lack only memory
+        self._held_by: dict[str, Stage] = {}  # what each site's next step waits for
 
     @property
     def claims(self) -> list[Claim]:
@@ -156,9 +159,12 @@ class Timetable:
                 self._tried_s = now_s
             self._note_start(claim, now, now_s)
         self._short = due
+        for claim in self.waiting:
+            claim.note_wait(self._held_by.get(claim.hospital, "server link"), now_s)
 
     def _note_start(self, claim: Claim, now: Situation, now_s: float) -> None:
         self.waiting.remove(claim)
+        claim.note_wait("credits", now_s)
         site = self._sites[claim.hospital]
         site.granted_s = claim.granted_s = self._served_s = now_s
         spacing_s, weight = self._spacing_s(claim.hospital, now) if claim.is_step else (0, 0)
@@ -195,6 +201,7 @@ class Timetable:
     def _due(self, now: Situation, now_s: float) -> list[Claim]:
         """Returns the claims that need only memory, in the order of their turns."""
         firsts: dict[tuple[str, bool], Claim] = {}
+        self._held_by = held_by = {}
         for claim in self.waiting:
             # A site may have been heard since `_find_the_slow`. It then waits for the next look.
             if claim.hospital in self._lags_s and not claim.is_silent:
@@ -217,13 +224,17 @@ class Timetable:
             own = [step for step in steps if step.hospital == claim.hospital]
             spacing_s, weight = self._spacing_s(claim.hospital, now)
             crossed_s = site.started_s + HEADROOM * claim.crossing_s if own else -math.inf
+            held_by[claim.hospital] = "link" if now_s < crossed_s else "spacing"
             if self._is_before(max(site.paced_s + spacing_s, crossed_s), now_s):
                 continue
             if claim.crossing_s * sum(not step.is_uploaded for step in own) >= LONGEST_BACKLOG_S:
+                held_by[claim.hospital] = "link"
                 continue  # as its lease would run while it waits for its own link
             # Late steps are stale too, so they may add only half.
             is_too_many = is_late(claim) and len(steps) >= 1.5 * most
+            held_by[claim.hospital] = "rounds" if most < credits else now.held_by
             if has_credit and len(own) < self._in_flight and not is_too_many:
+                held_by[claim.hospital] = "memory"
                 waited_s = (now_s - site.started_s) / turns
                 # A hitch may cost a site some turns, but must not lengthen its gap.
                 gap_s = waited_s * (turns if self._lags_s[claim.hospital] < hitch_s else 1)

@@ -91,6 +91,7 @@ class ServerPorts:
     is_room_reserved: Callable[[], bool] = lambda: False  # all that is left, for an open job
     note_starting: Callable[[], None] = lambda: None  # a caller waits for its network to be built
     busy_share: Callable[[], float] = lambda: 0.0  # of its machine's cores, since the last call
+    told_busy_share: Callable[[], float] = lambda: 0.0  # likewise, for another caller
 
 
 class Keeper:

@@ -304,6 +304,7 @@ async def _live(
                 is_room_reserved=is_room_reserved,
                 note_starting=lambda: tell_parent(Flag.STARTING),
                 busy_share=Cores().busy_share,
+                told_busy_share=Cores().busy_share,
             )
             server = make(ports)
             archive = server.archive

@@ -48,6 +48,7 @@ from splitledger.protocol.ports import (
 )
 from splitledger.protocol.rights import may_propose
 from splitledger.protocol.screening import could_count
+from splitledger.protocol.stages import Stage
 from splitledger.protocol.timetable import Means, Situation, offer
 from splitledger.trunk.aggregation.checker import Checker
 from splitledger.trunk.aggregation.checks import Checks
@@ -76,6 +77,7 @@ from splitledger.trunk.passes.saving import Saving
 from splitledger.trunk.passes.serving import Passes
 from splitledger.trunk.passes.shares import ENTRY_BYTES, Shares
 from splitledger.trunk.passes.statistics import Statistics
+from splitledger.trunk.passes.timings import Timings
 from splitledger.trunk.passes.watch import Watch
 from splitledger.trunk.probes import Probes
 from splitledger.trunk.share import Closing
@@ -171,6 +173,14 @@ class TrunkServer(Keeper):
         self._computing = Computing(
             model, admission, versions, saving, self._statistics, ports.passes, job.lease_s
         )
+        timings = Timings(
+            state,
+            lambda: proposals.commits_s,
+            lambda: admission.running * self._upload_s(),
+            lambda: self._pulse.waking_s,
+            ports.told_busy_share,
+        )
+        self._inspection.recent_times, self._inspection.whole_times = timings.recent, timings.whole
         self._passes = Passes(
             name,
             archive,
@@ -185,6 +195,7 @@ class TrunkServer(Keeper):
             self._computing,
             job.lease_s,
             self._redirect,
+            timings,
         )
         self._feeds = Feeds(
             archive, reader, peers, lambda: attachment.is_in_touch, shares.entries.take
@@ -467,7 +478,9 @@ class TrunkServer(Keeper):
         share = plan.shares.get(name, 1 / max(1, len(self._peers.ready)))
         credits = 0 if is_held else self._groups.credits_within(self._credits_to_offer())
         unlogged = len(unlogged_s) + self._groups.voted
-        return Situation(self._state, plan, credits, share, unlogged, self._upload_s())
+        held_by: Stage = "credits" if credits else "rounds"  # or it is about to send its steps away
+        held_by = "ledger" if is_held and not self._peers.is_slow(name) else held_by
+        return Situation(self._state, plan, credits, share, unlogged, self._upload_s(), held_by)
 
     def _upload_s(self) -> float:
         """Returns for how long one step's activations fill this server's inbound link.

@@ -19,6 +19,7 @@ from splitledger.protocol.messages import (
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.release import NUMBERS
 from splitledger.protocol.sightings import Sightings, named
+from splitledger.protocol.stages import StepTimes
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
 
@@ -42,6 +43,8 @@ class Inspection:
     _slow: Callable[[], dict[str, Cause]] = dict
 
     def __post_init__(self) -> None:
+        self.recent_times: Callable[[], dict[str, StepTimes]] = dict  # if this server computes
+        self.whole_times: Callable[[], dict[str, StepTimes]] = dict
         self._members: dict[str, tuple[str, float]] = {}  # what each waits for, and when it said so
 
     def note(self, member: str, said: CheckIn) -> None:
@@ -67,6 +70,7 @@ class Inspection:
             hospitals=hospitals,
             disk=self._disk(),
             slow=self._slow(),
+            recent_times=self.recent_times(),
         )
 
     async def status(self, request: Inspect) -> Status:
@@ -126,6 +130,8 @@ class Inspection:
             may_change_best=state.is_best_open,
             releases=self._sightings.as_of(now_s()) | {self._name: Sighting(named(NUMBERS))},
             slow=self._slow(),
+            recent_times=self.recent_times(),
+            whole_times=self.whole_times(),
             metric=state.metric,
             score_by_hospital={
                 name: account.score.value

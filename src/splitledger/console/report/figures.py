@@ -15,10 +15,12 @@ from splitledger.cluster.logbook import EVERY_NODE, Logbook
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
+from splitledger.console.limited_by import for_a_whole_run
 from splitledger.console.report import epochs, scores, settings, timing
 from splitledger.errors import FatalError
 from splitledger.hospital.traffic import SentBytes, in_words
 from splitledger.learning.scores import describe
+from splitledger.protocol.bottlenecks import Bottleneck, Site
 from splitledger.protocol.entries import Closed, Refused, Saved
 from splitledger.protocol.ports import HistoryLine
 from splitledger.storage.files import write_durably
@@ -82,6 +84,8 @@ def summary(report: Report) -> list[str]:
     if sent := {name: each for name, each in report["sent_bytes"].items() if each}:
         most = max(sent, key=lambda name: sum(sent[name].values()))
         lines.append(f"{most} sent the most: {in_words(sent[most])}.")
+    if limited_by := report.get("limited_by"):
+        lines.append(f"The job was limited by {limited_by['words']}.")
     lines += describe(report["metric"], report[report["metric"].lower()])
     if report["stopped_early"]:
         lines.append("The run was stopped early.")
@@ -118,7 +122,21 @@ def _times(folder: RunFolder, log: Log, logbook: Logbook) -> Report:
         "longest_healthy_gap_s": max(gaps_s.values()),
         "longest_healthy_gap_s_by_hospital": gaps_s,
         "resumes": len(stretches) - 1,
+        "limited_by": msgspec.to_builtins(_limited_by(log, logbook, everyone)),
     }
+
+
+def _limited_by(log: Log, logbook: Logbook, lines: list[HistoryLine]) -> Bottleneck | None:
+    rests_s = collections.defaultdict[str, float](float)
+    for stretch in logbook.stretches:
+        for rest in (outage for outage in stretch.outages if outage.is_rest):
+            rests_s[rest.node] += (rest.end or stretch.end) - rest.start
+    batches = log.state.batches_by_hospital()
+    sites = {name: Site(of.saved, rests_s[name]) for name, of in batches.items()}
+    last = logbook.stretches[-1]
+    trained = max([last.start, *(line.time for line in lines if line.event == "saved")])
+    ending_s = (logbook.completed or last.end) - trained
+    return for_a_whole_run(log.job, logbook.step_times, sites, ending_s)
 
 
 def _steps(log: Log) -> Report:

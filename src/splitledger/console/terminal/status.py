@@ -10,8 +10,10 @@ from msgspec.structs import asdict
 
 from splitledger.cluster.new_nodes import grown
 from splitledger.config.folder import RunFolder
+from splitledger.config.job import Job
 from splitledger.config.names import as_choices
 from splitledger.console.certificates import certificate_warnings
+from splitledger.console.limited_by import for_now
 from splitledger.hospital.traffic import SentBytes, in_words
 from splitledger.monitoring.escaping import one_line
 from splitledger.process import waiting_for
@@ -46,6 +48,7 @@ def describe(
     )
     job = grown(folder.job(), newest)
     yield f"run {folder.run_id()}: {describe_steps(newest)}, trunk version {newest.version:,}"
+    yield from _describe_bottleneck(folder, job, newest, statuses)
     if newest.pruned:
         yield f"history is pruned: the oldest version of the trunk is {newest.pruned:,}"
     for name, saved in newest.saved_by_hospital.items():
@@ -103,6 +106,17 @@ def describe(
     yield from describe_releases(present, filter(None, statuses.values()))
     yield from describe_waits(folder, job.nodes, filter(None, statuses.values()))
     yield from certificate_warnings(folder)
+
+
+def _describe_bottleneck(
+    folder: RunFolder, job: Job, newest: Status, statuses: dict[str, Status | None]
+) -> Iterator[str]:
+    times = {name: status.recent_times for name, status in statuses.items() if status}
+    saved = newest.saved_by_hospital.items()
+    left = {n: newest.steps_by_hospital[n] - done for n, done in saved if n not in newest.retired}
+    found = for_now(job, times, left, newest.limits, folder.is_on_one_machine, time.time())
+    if found and not (newest.paused or newest.closed):
+        yield one_line(f"the job is limited by {found.words}")
 
 
 def _describe_limit(limit: Limit, is_finished: bool) -> str:

@@ -10,10 +10,12 @@ import msgspec
 
 from splitledger.config.job import MEMBERS, Job
 from splitledger.config.network import STAND_IN
+from splitledger.console.limited_by import for_now
 from splitledger.console.pace import Outlook, outlook
 from splitledger.console.web.chronicle import Chronicle, Decided, Event, Launcher, Look, Sample
 from splitledger.console.web.health import GRACE_S, UNHEALTHY, Hospital, hospital
 from splitledger.ledger.member.rules import QUORUM
+from splitledger.protocol.bottlenecks import Bottleneck
 from splitledger.protocol.messages import Cause, RaftRole, Vitals
 from splitledger.protocol.steps import Reason
 from splitledger.trunk.replicas.placement import FEWEST_REPLICAS
@@ -116,6 +118,7 @@ class Overview(msgspec.Struct):
     mean_steps_per_s: float | None = None  # once the job is over
     launcher: Launcher = None
     has_heard: bool = False  # from any of the job's servers, since the console began to watch them
+    limited_by: Bottleneck | None = None  # while it trains
 
     @property
     def failing_servers(self) -> list[Server]:
@@ -221,6 +224,11 @@ def _overview(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
         overview.phase = "finished" if state.finished else "closing"
     elif state.paused:
         overview.phase = "paused"
+    if overview.phase == "training" and not is_held:
+        times = {name: vitals.recent_times for name, vitals in look.vitals.items()}
+        left = {name: batches.left for name, batches in state.batches_by_hospital().items()}
+        is_local = bool(look.launcher)
+        overview.limited_by = for_now(job, times, left, state.limits, is_local, look.time)
     if overview.is_over:
         overview.mean_steps_per_s = _mean_while_watched(chronicle)
     return overview

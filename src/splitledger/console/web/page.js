@@ -145,6 +145,7 @@ function drawFigures() {
   const { epoch, furthest_epoch, epochs, best_epoch, is_at_hand } = overview.learning;
   const [fullest] = servers.filter((each) => each.vitals?.disk).sort((a, b) => a.vitals.disk.free_bytes - b.vitals.disk.free_bytes);
   const hasBad = working.some((each) => HEALTH[each.health][0] === "bad");
+  fill("limited", overview.limited_by && isLive ? withCode(`The job is limited by ${overview.limited_by.words}.`) : []);
   fill("figures", [
     figure("Saved steps", count(saved), overview.is_stopped ? "when it was stopped" : `of ${count(total)}`, "", bar(total ? saved / total : 1)),
     figure("Epoch", count(epoch), `of ${count(epochs)}${furthest_epoch > epoch ? `; some are in epoch ${count(furthest_epoch)}` : ""}${best_epoch ? `; the best is ${best_epoch}` : ""}`),

@@ -38,6 +38,7 @@ from splitledger.trunk.aggregation.versions import Served, Versions
 from splitledger.trunk.passes.admission import Admission, Granted
 from splitledger.trunk.passes.saving import Kept, Saving
 from splitledger.trunk.passes.statistics import Statistics
+from splitledger.trunk.passes.timings import timed
 
 log = logging.getLogger(__name__)
 
@@ -83,7 +84,7 @@ class Computing:
     ) -> Kept:
         gradients, norm = await self._there_and_back(granted, served, activations, studies)
         said = ActivationGradient(served.version, self._saving.named(step, gradients).digest)
-        sending = asyncio.create_task(granted.send_last(said, gradients.of_activations))
+        sending = asyncio.create_task(_download(granted, said, gradients.of_activations))
         try:
             kept = await self._saving.keep(granted, step, served, gradients, norm)
             del gradients  # the trunk's lies in the workspace, which no download may keep
@@ -151,7 +152,7 @@ class Computing:
             if room and weights and announced.pool is not None
             else None
         )
-        with granted.hospitals_turn():
+        with granted.hospitals_turn(), timed(granted, "upload"):
             activations = await granted.payloads.receive(announced.pool, size_bytes, room, arriving)
         if len(cut.split(activations)) != studies:
             raise DeclinedError("forbidden")
@@ -160,7 +161,9 @@ class Computing:
         return activations
 
     async def _forward(self, granted: Granted, served: Served, activations: Buffer) -> TrunkPass:
+        asked_s = now_s()
         await self._admission.take_workspace(granted)
+        granted.claim.workspace_s += now_s() - asked_s
         return await self._compute(self._model.forward, served.weights, activations)
 
     async def _there_and_back(
@@ -172,7 +175,7 @@ class Computing:
         graph = [await self._forward(granted, served, activations)]
         granted.claim.drop_graph, features = graph.clear, graph[0].features
         try:
-            with granted.hospitals_turn():
+            with granted.hospitals_turn(), timed(granted, "head"):
                 await channel.send(said, features)
                 reach("trunk.forwarded")
                 granted.payloads.answer_on((await channel.receive(FeatureGradient)).pool)
@@ -229,3 +232,8 @@ class Computing:
             )
             budget.computing_s += (took_s - budget.computing_s) / 4
             self._usual_s[kind] = max(took_s, 0.9 * self._usual_s.get(kind, 0.0))
+
+
+async def _download(granted: Granted, said: ActivationGradient, gradient: memoryview) -> None:
+    with timed(granted, "download"):
+        await granted.send_last(said, gradient)

@@ -39,6 +39,7 @@ class Proposals:
         self._open: dict[StepId, Submission] = {}
         self._day_ahead_s: dict[StepId, float] = {}  # at the grant
         self._saves_s: dict[StepId, float] = {}  # since when each `Save` is being proposed
+        self.commits_s = 0.0  # that the last step's or group's two entries took, for `stages.py`
 
     @property
     def has_open(self) -> bool:
@@ -87,7 +88,9 @@ class Proposals:
             is_spoilt = any(state.is_over(lease.step.id) for lease in leases)
             return is_spoilt or bool(seal_for(group, state, 0))
 
+        began_s = now_s()
         await self._write(group, is_settled, lambda: left_s() <= 0)
+        self.commits_s = 2 * (now_s() - began_s)
         # Without a seal, it is as good as void wherever it lands.
         if seal := seal_for(group, state, left_s()):
             prepared = state.prepared_group(seal.first)
@@ -122,6 +125,7 @@ class Proposals:
         self._saves_s[save.step.id] = now_s()
         while not (verdict := judge()):
             await self._commit(save, judge)
+        self.commits_s = 2 * (now_s() - self._saves_s[save.step.id])
         del self._saves_s[save.step.id]  # as a `Refuse` may wait for ever for an earlier step
         await self._decide(save.step.id, verdict)
 

@@ -25,6 +25,7 @@ from splitledger.config.timing import (
     LONGEST_QUEUE_S,
     timing,
 )
+from splitledger.protocol.entries import Save
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.messages import (
     Activations,
@@ -41,7 +42,7 @@ from splitledger.protocol.ports import (
     Channel,
     DeclinedError,
 )
-from splitledger.protocol.steps import MOST_NUMBER, Step, StepId
+from splitledger.protocol.steps import MOST_NUMBER, StepId
 from splitledger.trunk.aggregation.states import OtherBitsError
 from splitledger.trunk.aggregation.versions import Versions
 from splitledger.trunk.coordination.attachment import Attachment
@@ -53,6 +54,7 @@ from splitledger.trunk.passes.retired import RetiredHospitals
 from splitledger.trunk.passes.saving import Saving
 from splitledger.trunk.passes.shares import Shares
 from splitledger.trunk.passes.statistics import Statistics
+from splitledger.trunk.passes.timings import Timings, timed
 from splitledger.trunk.passes.watch import Watch
 
 log = logging.getLogger(__name__)
@@ -73,6 +75,7 @@ class Passes:
     _computing: Computing
     _lease_s: float | None  # the job's
     _redirect: Callable[[str], Redirect] = lambda hospital: Redirect([])
+    _timings: Timings | None = None
 
     async def train(self, channel: Channel, ask: Ask) -> None:
         reach("trunk.asked")
@@ -81,7 +84,8 @@ class Passes:
         try:
             async with contextlib.AsyncExitStack() as memory:
                 granted = await self._until_its_turn(channel, ask, memory)
-                step = await self._compute_and_propose(granted, ask, memory)
+                save, was_stored = await self._compute_and_propose(granted, ask, memory)
+                step = save.step
         except SentAwayError:
             return await channel.send(self._redirect(hospital))
         # While this conversation lasts, the hospital knows that its step is in good hands.
@@ -90,6 +94,8 @@ class Passes:
         self._admission.note_decided(granted)
         if state.accounts[hospital].batches.needs(step.batch):  # after a false vote, say
             self._shares.entries.spend(hospital)
+        elif self._timings:
+            self._timings.note_saved(ask, granted, save, was_stored)
         return await channel.send(Done())
 
     async def _check_ask(self, hospital: str, ask: Ask) -> None:
@@ -127,7 +133,8 @@ class Passes:
 
     async def _compute_and_propose(
         self, granted: Granted, ask: Ask, memory: contextlib.AsyncExitStack
-    ) -> Step:
+    ) -> tuple[Save, bool]:
+        """Also returns whether its gradient was stored by the time of its vote."""
         channel, hospital, state = granted.channel, granted.channel.peer, self._log.state
         announced, submission = await self._open(granted, ask)
         step = submission.step
@@ -135,7 +142,7 @@ class Passes:
             studies = studies_in(step.batch, state.accounts[hospital].studies, state.batch_size)
             async with memory.pop_all(), self._while_open(step.id):
                 kept = await self._computing.train(granted, announced, step, studies)
-            with self._admission.awaiting_vote(granted):
+            with self._admission.awaiting_vote(granted), timed(granted, "vote"):
                 reach("trunk.recorded")
                 lease = Lease(step, granted.expires_s)
                 async with self._while_open(step.id):
@@ -148,8 +155,9 @@ class Passes:
             self._shares.entries.spend(hospital)
             self._proposals.refuse(step, reason)
             raise
+        was_stored = bool(kept.member.shard)
         self._saving.save(kept, save)
-        return step
+        return save, was_stored
 
     async def _open(self, granted: Granted, ask: Ask) -> tuple[Activations, Submission]:
         """Sends the grant, and opens the step that the hospital then names.
@@ -167,7 +175,8 @@ class Passes:
             self._while_open(_last_step_of(hospital, ask)),
             self._watch.declining("hospital-silent", lambda: channel.silent_s() >= patience_s),
         ):
-            announced = await granted.announced()
+            with timed(granted, "opening"):
+                announced = await granted.announced()
         if not (submission := announced.submission):
             raise DeclinedError("forbidden")
         await self._check_submission(hospital, submission)
