@@ -57,6 +57,39 @@ The lowest is a large, skewed difference on 12 patients, which a symmetric inter
 Other metrics are resampled by patient, within each hospital. A jackknife would have been one mechanism for all metrics,
 but it is wrong for a median, which a user's task may have. It was not built.
 
+## How long it takes
+
+`python -m benchmarks.study FOLDER` has one hospital, 14 findings, 8×8 pictures and a tiny network, so it times all but
+the passes. A fifth of the studies are the test. These are single runs on an AMD EPYC (Zen 5, AVX-512) that was shared
+and fully loaded. The first had one core, and the second had two cores and the threads that are described below.
+
+| Command | 200 studies, s | 180,000 studies, s |
+|---|---|---|
+| `baseline --dir`, which decodes every scan | 5.0 | 198 |
+| `baseline --dir`, from the cache | 4.7; 5.4 and 5.5 | 71; 75 and 67 |
+| `export` of a baseline | 6.2; 6.7 | 7.4; 7.4 |
+| `compare` of two baselines, with the plot | 6.6; 6.8 | 82; 75 |
+| `evaluate` of a baseline | 14; 15 | 150; 111 |
+
+`combine` reads one small file for each hospital, whatever its size, and was not timed. With `--made-up`, all 180,000
+studies are in the test. On one core, the intervals of 14 AUROCs then took 0.47 s at one site and 0.95 s at 40. One mean
+absolute error, which is resampled, took 9.9 s. The plot of 40 sites and 14 findings took 7.7 s.
+
+The intervals were expected to be the slow part of `compare`, and are under 1% of it. In a profile, 82% was the listing
+and checking of all 180,000 rows, once for each model. That check keeps trained patients out of the test. Sharing one
+listing between the models would save at most 40%, and far less with a real network. It was not built.
+
+The worst was `evaluate`, with its thousand resamples of 36,000 studies. Its intervals alone, on two cores and in turn:
+
+| Change | Resamples | Before, s | After, s |
+|---|---|---|---|
+| Threads share the resamples, from 10,000 studies on | 200 | 41.5, 37.5 | 32.7, 31.9 |
+| The same, with the calibration slope's sums written out | 300 | 42.8, 45.4, 42.5 | 30.2, 27.0, 33.9 |
+
+The threads save 36 ms a resample, and change no bit. More than two cores were not measured. The sums saved a further
+8 ms, which is within the noise, and changed the slope's last bits. They were reverted (b2752b04 has them). So the gap is narrower,
+and not closed: each patient is still measured alone on one core, to count whom each figure rests on.
+
 ## Across machines
 
 The log holds one evaluation for each hospital and snapshot, and that is the validation split's. A comparison could have
