@@ -136,9 +136,9 @@ def predict(
         masks: A folder to write a segmentation's masks to.
 
     Returns:
-        A row for each scan, such as `{"file": "a.dcm", "effusion": 0.93}`, which `pandas.DataFrame`
-        accepts. A finding that no label has trained is None. The row of a scan that cannot be read
-        has its `problem` in place of any prediction.
+        A dictionary for each scan, with its `file` and each finding's prediction, in a list that
+        `pandas.DataFrame` accepts. A finding that no label has trained is None. A scan that cannot
+        be read has its `problem` in place of any prediction.
     """
     if not (given := _listed(scans)):
         raise BadInputError("`scans` is empty. Give it files or folders.")
