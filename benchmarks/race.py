@@ -45,7 +45,7 @@ STUDIES = tuple(site.healthy + site.ill for site in finetuning.SITES)
 EPOCHS = {"resnet": (1, 2, 4), "small": (1, 2, 4, 8, 16)}
 ROUNDS = 1, 2, 4, 8, 16, 32
 RATES = {
-    "resnet": [("adam", 0.0003), ("adam", 0.001), ("sgd", 0.03)],
+    "resnet": [("adam", 0.0003), ("adam", 0.001), ("adam", 0.003), ("sgd", 0.03)],
     "small": [("adam", 0.001), ("adam", 0.003), ("sgd", 0.03), ("sgd", 0.1), ("muon", 0.015)],
 }
 _STEP_TRIPS = 4

@@ -109,6 +109,7 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [Replay](replay.md) | small tasks, on a process for each core | threads |
 | [Compression](compression.md) | bfloat16 or 8 bits, on request | one scale for each study |
 | [The narrow cut](narrow-cut.md) | learned projections of patches in 8 bits, first fitted on made-up pictures | fewer channels alone; fewer places; 4 bits; a random basis |
+| [Counting all the bytes](counting-bytes.md) | sums over the egress record, by purpose; statistics on 8 batches | counts at the servers; offsets on fewer batches |
 | [The sparse cut](sparse-cut.md) | a bitmap for each study, proved harmless on autograd's graph | one bitmap for the batch; a trial alone |
 | [Benchmarks](benchmarks.md) | each reference at its best | its usual, slower way |
 

@@ -6,9 +6,9 @@ for an epoch of under 10 minutes: 180,000 × 32,384 bytes are 466 s at that spee
 
 **The decision.** `network.cut_kib` divides each tensor into patches, and one learned matrix turns each patch into a code of 8-bit
 values. A second matrix in the trunk turns it back. Both start from a basis that every node fits for itself, on made-up pictures.
-The key is off by default. **The trials below are small, and [the targets are not yet measured](#what-is-still-to-do).**
+The key is off by default. **The trials below are small, and [no target is shown at its full size](#what-is-still-to-do).**
 
-All figures are of one process on a busy AMD EPYC with AVX-512. A case such as `32,side=1` is an argument of `benchmarks.narrow`.
+All figures are of one process on a busy AMD EPYC (Zen 5, AVX-512). A case such as `32,side=1` is an argument of `benchmarks.narrow`.
 
 ## From scratch
 
@@ -35,10 +35,28 @@ That is 2,000 steps, a fiftieth of the main job, at four sites with secret botto
 Differences below 0.01 are noise here, and 0.81 is far from the whole job's 0.906, where a narrow cut may cost more. What the table
 does show is that channels alone run out at 8 KiB, and that 4 bits lose more than twice the values gain.
 
-A step takes about twice the CPU time of the whole cut's. The projections' 24 million multiplications for a study are about as many as
-the rest of the stand-in has, and a wrapped part loses [the tiles](tiles.md) and the joined convolution and ReLU. Our first version
-gathered patches by `permute` and multiplied them with `linear`. The two copies took longer than all the products, so maps use
-convolutions.
+With `--share 0.1 --sites 10`, which is 10,000 steps, and seed 1 alone:
+
+| KiB | whole | 32 | 16 | 4 |
+|---|---|---|---|---|
+| mean AUROC | 0.877 | 0.874 | 0.873 | 0.863 |
+| worst site | 0.864 | 0.856 | 0.854 | 0.845 |
+
+## What it costs
+
+The stand-in's arithmetic took 66 ms a step at 32 KiB, against 32 ms for the whole cut, on one shared core. It now takes 58 ms. The codes
+stay channels last, the bottom's convolution is joined with its ReLU again, and int8 packs several studies at once. We did not time
+those three apart. Our first version also gathered patches by `permute`, whose two copies took longer than all the products.
+
+Of the 26 ms that are left, 20 are the projections' six products, each of 130 million multiplications. They run about as fast as the
+network's own convolutions, so only fewer multiplications would help. A real network has far more of its own. A whole step on real
+processes is cheaper all the same, as it moves less: `python -m benchmarks thin splitledger --hospitals 1 --servers 2 --steps 200` gave 108
+and 108 ms of processor time, against 117 and 122 for the whole cut.
+
+- Viewing a patch's row as one place with more channels gained nothing at 2×2 and 4×4.
+- With 32 values in a code instead of 31, the three passes take 8.6 ms instead of 10.6. Padding would spend much of that on copies.
+- Multiplying the widening into the trunk's first convolution would leave a quarter of one product where there are now two. That needs
+  a trunk that begins with a convolution whose patches do not overlap, which hardly any network but the stand-in has. We did not build it.
 
 ## Pretrained: how near it starts
 
@@ -98,9 +116,40 @@ python -m benchmarks.narrow resnet whole 5 --seeds 1 2 3 4 5 --npz pneumoniamnis
 | four blocks of DINOv2 at 56 pixels | 29,184 | 0.929, 0.937, 0.936, 0.936, 0.927 | 0.933 |
 | with `cut_kib = 5` | 5,114 | 0.932, 0.933, 0.946, 0.930, 0.922 | 0.933 |
 
+At `--pixels 112`, with seeds 1 and 2:
+
+| network | whole | AUROC | `cut_kib` | AUROC |
+|---|---|---|---|---|
+| ResNet-18 | 203 KiB | 0.961, 0.962 | 8 | 0.960, 0.962 |
+| DINOv2 | 101 KiB | 0.929, 0.921 | 16 | 0.938, 0.928 |
+
 With `one_model`, whose projection at the hospital is frozen, ResNet scored 0.949 whole and 0.955 at 5 KiB, with seed 1. These X-rays
 have only 28×28 pixels, so they flatter any compression. The rate was chosen on seed 1 of this same test split: a tenth of the
 part's beside pretrained weights (DINOv2: 0.932 against 0.925 at the full rate), and all of it beside new ones.
+
+## Beside FedAvg
+
+```sh
+python -m benchmarks.race pneumoniamnist.npz small --auroc 0.92 --cuts whole 1 --seeds 1 2
+python -m benchmarks.race pneumoniamnist.npz resnet --auroc 0.955 --cuts 5 whole
+```
+
+Four sites have 1,280 X-rays. The bytes are the largest site's uploads. The times are worked out for 100 Mbit/s and 20 ms, and are
+seconds and not hours, as the sites are small.
+
+| network and AUROC | method | what it needed | AUROC | MB | s on the link | s of that site's share of the arithmetic |
+|---|---|---|---|---|---|---|
+| small, 0.92 | **FedAvg** | 1 round of 8 epochs | 0.921 | **0.19** | 0.05 | 0.8 |
+| | `cut_kib = 1` | 8 epochs | 0.923 | 4.3 | 2.8 | 2.1 |
+| | the whole cut | 16 epochs; 8 gave 0.919 | 0.930 | 57 | 9.4 | 2.3 |
+| ResNet-18, 0.955 | **FedAvg** | 1 round of 4 epochs | 0.958 | **11.2** | 1.8 | 22 |
+| | `cut_kib = 5` | 4 epochs; 2 gave 0.952 in 8.9 MB | 0.964 | 15.9 | 2.5 | 16 |
+| | the whole cut | 4 epochs | 0.964 | 198 | 17 | 15 |
+
+**FedAvg wins both races on bytes,** by 23 and 1.4 times. It wins the first on time, and the second is within this machine's noise. Our
+first rates for ResNet were too low: FedAvg then reached only 0.946 in one round, and would have lost. The winning rate of 0.003 was
+tried only with 4 epochs, and is the highest that we tried. The main job's stand-in was not raced. Its weights are about 1 MB, beside the
+5.5 GiB that its largest site sends in a thin epoch, so FedAvg would have to need thousands of rounds to lose.
 
 ## It does not protect the scans
 
@@ -122,8 +171,8 @@ leak as before at 32 KiB.
 - **No eigensolver.** A trunk with native kernels fits its own copy, and a last bit could flip an eigenvector. Subspace iteration
   from a fixed start changes only as much as its inputs do. Its products are chains, so portable nodes get the same bits.
 - **A secret bottom gets the public projection.** It cannot make the bottom less secret, and the trunk could read no other.
-- **A whole tensor is never put into int8 unasked.** Several tensors share one scale, so one of large values would round the others
-  away. A projection gives each a unit of its own.
+- **A whole tensor is never put into int8 unasked.** Its channels share a scale, so one of large values would round the others
+  away. A projection evens them out.
 - **The checks before training run on the wide network.** Behind a projection, a bottom that passes pixels on would not be found.
 - **A projection is kept from a user's optimiser,** which may count on the number or the shapes of its weights.
 - **A run cannot start from one with other projections.** A basis for trained, secret bottoms would need their activations.
@@ -131,11 +180,12 @@ leak as before at 32 KiB.
 ## What is still to do
 
 The feature is whole, and `tests/learning/test_narrow_cut.py` covers it. One enrolled alliance with `one_model`, and one run with
-native kernels in which a server and a hospital were killed, both replayed to the same bits. The whole suite has not run on it.
+native kernels in which a server and a hospital were killed, both replayed to the same bits. Hugging Face's DINOv2 with LoRA, in two blocks, has been through `run`,
+`export`, `replay`, `one_model` and `[start]`.
 The constants of `bases.py` and `narrowing.py` may change until a release has stored a job with the key, and never afterwards.
 
-1. **The main job within 0.005 AUROC at 32 KiB over three seeds, and the curve down to 4 KiB.** Not measured. On 32 cores, one run
-   at a time. The report has `auroc.mean` and `activation_bytes`.
+1. **The main job within 0.005 AUROC at 32 KiB over three seeds, and the curve down to 4 KiB.** Measured only at a tenth, with one
+   seed. On 32 cores, one run at a time. The report has `auroc.mean` and `activation_bytes`.
 
    ```sh
    for kib in whole 32 16 8 4; do for seed in 1 2 3; do
@@ -153,7 +203,7 @@ The constants of `bases.py` and `narrowing.py` may change until a release has st
    done; done; wait
    ```
 
-2. **ResNet-18 and a ViT within 0.01 over five seeds.** Measured only for the shortened networks at small size, above. At the usual
+2. **ResNet-18 and a ViT within 0.01 over five seeds.** Measured only for the shortened networks at small sizes, above. At the usual
    size, which is still made from 28×28 X-rays:
 
    ```sh
@@ -164,9 +214,9 @@ The constants of `bases.py` and `narrowing.py` may change until a release has st
 
    X-rays of real resolution and whole networks are untried. Tokens are the likelier to miss, as each is narrowed alone: DINOv2
    starts badly at 16 KiB. Patches of neighbouring tokens would need to know their grid.
-3. **An epoch of under 10 minutes at 100 Mbit/s and 20 ms.** Not measured. Add `[network]` and `cut_kib = 32` to the job in
-   `provide_kits` of `benchmarks/links.py`, and run `python -m benchmarks.links --mbit-s 100 --round-trip-ms 20 splitledger`.
-   The target needs 9.4 steps a second, and the link allows 12.
-4. **Hours and bytes to a stated AUROC, beside tuned FedAvg.** Not measured.
-5. `cuts` still lists the sizes before narrowing. Every process fits the basis at its start, which was not timed for a large model
-   or a volume.
+3. **An epoch of under 10 minutes at 100 Mbit/s and 20 ms. Missed:** it would take 15 minutes. The target needs 9.4 steps a second, and
+   the link allows 12. `python -m benchmarks.links --mbit-s 100 --round-trip-ms 20 splitledger`, with `cut_kib = 32` in its job, made
+   6.1, 6.3 and 6.3 on 6a30a231 with three half-idle cores, and 5.5 and 5.1 beside other work. With 8 steps in flight it made 5.5 and
+   4.7. A gradient of 1 MiB took 250 ms to come down, where its bytes need 83 ms. So the transport is the limit. Before the pools
+   of lanes, 4d922367 made 6.4 with 4 steps in flight and 6.0 with 8.
+4. Every process fits the basis at its start, which was not timed for a large model or a volume.

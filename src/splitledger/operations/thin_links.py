@@ -14,6 +14,11 @@ from splitledger.learning.wire import wire_of
 from splitledger.operations.sending import Sending, StudyBytes, link_s, study_bytes
 
 WANTED_EPOCH_S = 600
+_FORMATS: list[tuple[CutFormat, CutFormat]] = [
+    ("float32", "sparse"),
+    ("bfloat16", "sparse-bfloat16"),
+    ("int8", "sparse-int8"),
+]
 _SIZES_KIB = 32, 16, 8
 _LEAST_SUGGESTED_KIB = 32  # less may cost accuracy: journal/narrow-cut.md
 
@@ -49,7 +54,7 @@ def on_a_link(job: Job, mbit_s: float) -> OnALink:
 
     options: list[Option] = []
     for each in (option(*pair) for pair in _settings(job)):
-        if not options or each.study_bytes < options[-1].study_bytes:
+        if not options or each.cost.link_s < options[-1].cost.link_s:
             options.append(each)
     safe = [
         each
@@ -81,11 +86,12 @@ def _settings(job: Job) -> Iterator[tuple[dict[str, str | int], StudyBytes]]:
     plain = replace(job.network, cut=None, cut_kib=None)
     network = network_of(replace(job, network=plain))
     yield {}, study_bytes(network)
-    formats: list[CutFormat] = ["bfloat16", "int8"]
-    if not network.why_zeros_matter():
-        formats = ["sparse", "sparse-bfloat16", "sparse-int8"]
-    for each in formats:
-        yield {"cut": each}, study_bytes(network, wire_of(each, *network.payload))
+    may_be_sparse = not network.why_zeros_matter()
+    for dense, sparse in _FORMATS:
+        formats = (dense, sparse) if may_be_sparse else (dense,)
+        tried = {each: study_bytes(network, wire_of(each, *network.payload)) for each in formats}
+        cut, study = min(tried.items(), key=lambda each: each[1].usual)
+        yield {"cut": cut}, study
     whole = whole_cut_of(plain, network.setting)
     for kib in _SIZES_KIB:
         if found := bytes_within(replace(plain, cut_kib=kib), whole):
