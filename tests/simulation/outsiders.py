@@ -269,7 +269,7 @@ class Operator:
         """What `orders.give` does."""
         network = FakeNetwork(self._alliance.wires, process, self._replay.job.servers)
         with mock.patch.multiple(
-            connection, Credentials=mock.Mock(), TlsNetwork=lambda *_, **__: network
+            connection, Credentials=mock.Mock(), TlsNetwork=mock.Mock(of=lambda *_, **__: network)
         ):
             operator = connection.Operator(mock.Mock(credentials="", zones=self._alliance.zones))
         try:
