@@ -102,11 +102,20 @@ A round is no quicker there, as three servers now add up every gradient on the s
 **So a small trunk pays about 2 to 3 ms of processor time a step,** for reading and adding each gradient twice, and for caching all its replicas. That is 2% of this job. The median
 speed fell by 1.4%, which is less than the runs differ.
 
+Failures cost the same time as before in the simulator, with six servers in three zones and a small trunk. These are the ranges of the longest gap, over four seeds:
+
+| Gap in s | before | after |
+|---|---|---|
+| the coordinator is killed | 0.5 to 0.7 | 0.5 to 0.6 |
+| the coordinator is cut off | 1.5 to 2.1 | 1.5 to 2.1 |
+| trunk-1, now the checker, is killed | 0.5 to 0.6 | 0.5 to 0.6 |
+| trunk-1 is cut off | 2.3 to 2.7 | 2.1 to 2.5 |
+
 | Change | What it gains by itself |
 |---|---|
 | Checkers make their own sums | The sums are checked. With three servers a round sends 2 W, where it sent 6 W. This is counted, not timed. |
 | A large version spreads to two children, not four | The coordinator sends 2 W less, and the last of 13 servers has the version after 6 W of a link's time, not 7 W. Also counted. |
-| The version's pages are had while the fork computes | Making the version takes 0.013 to 0.017 s, against 0.108 to 0.122 s, in three rounds each. |
+| The version's pages are had while the fork computes (25a177a4) | Making the version takes 0.013 to 0.017 s, against 0.108 to 0.122 s, in three rounds each. |
 | A successor proposes the round that it has checked | No applier computes a round twice when the coordinator dies in mid-round. A simulated test counts that. |
 
 ## What was deleted, and what stays
