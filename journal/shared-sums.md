@@ -143,7 +143,7 @@ state of its own. The round is proposed only if the digests of the weights and o
 - Its cost has not been measured, for the stand-in or for a real network. Nor has the checker's memory for a sum and a
   state, or the delay when a new checker must begin from a checkpoint. No status names a server that keeps differing.
 
-Neither design for quicker rounds has been built: servers that each apply every round, or an owner for each slice.
+That was the first check. [Fast rounds](fast-rounds.md) has the one that replaced it, which covers subtotals and rounds' sums.
 
 ## What is left
 
@@ -159,7 +159,5 @@ Neither design for quicker rounds has been built: servers that each apply every 
 - No accuracy has been measured with groups.
 - Groups for the stand-in have not been timed. They could save its replicas' processor time on a busy machine.
   `SMALL_BYTES` in `protocol/groups.py` is all that keeps them off.
-- Summers, teams and running subtotals stay. Lone steps still need them, and so would sixteen servers with small groups,
-  or the coordinator would fetch every sum.
 - A gradient is copied once, out of its pass's memory. A worker on a GPU would keep it there, and add there. The vote
   signs the gradient's digest, which such a worker must compute on the device.
