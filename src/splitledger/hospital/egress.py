@@ -57,7 +57,11 @@ class Line(NamedTuple):
     time: float
     departure: Departure
     end: End
-    purpose: str
+    named: str = ""  # its purpose, if only the sender could tell
+
+    @property
+    def purpose(self) -> str:
+        return purpose_of(self.departure.kind, self.departure.step, self.named)
 
 
 class EgressFile:
@@ -257,4 +261,4 @@ def _lines(path: Path, secret: bytes, end: End) -> Iterator[Line]:
             end = End(end.size_bytes + len(line), seal)
             at, peer, kind, step, size_bytes, content, *named = text.decode().split()
             departure = Departure(peer, kind, step, int(size_bytes), bytes.fromhex(content))
-            yield Line(float(at), departure, end, purpose_of(kind, step, *named))
+            yield Line(float(at), departure, end, *named)
