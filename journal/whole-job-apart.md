@@ -109,3 +109,9 @@ c3eabbe5 has the switches. These five took turns by the clock within one run wit
 | no limit | 6.98, 8.60, 8.10, 8.72, 8.62, 7.50 | 9.52, 9.40, 7.36, 9.16, 8.26, 7.26 |
 
 The first pair with no limit made us expect a third more. The mean gain is 5% on both kinds of link, and it won only five pairs of nine. It is worth a trial with 16 servers, where places have further to drift.
+
+## Homes and pools against release 0.4, in turn
+
+**The question for separate machines** is whether [homes](one-credit.md) and [pools of lanes](lanes.md) bring a job near the time of its bytes, and what binds if they do not.
+One machine can give one server a link of its own, but not four servers and ten hospitals, whose emulated wires and TLS need more than its 32 cores.
+The smallest cluster that has replicas, a coordinator and packed homes is a quarter of the main job's: four servers, four members and ten hospitals.
