@@ -12,8 +12,8 @@ every small message wait behind. So pieces are *paced*, and the pace follows wha
   and doubles the rest before it. So a speed that was found in another sender's queue does not last.
 - The speed falls only if the path stays full in rests, and only to the best rates of those. So it
   cannot sink below what really arrives.
-- Large windows need seconds to recover from an overflow. So each overflow lowers the pace by a
-  *margin*, for a while.
+- Large windows need seconds to recover if a short queue overflows. So each such overflow lowers the
+  pace by a *margin*, for a while.
 
 journal/lanes.md has what else was tried.
 """
@@ -37,7 +37,7 @@ _TELLING_GAIN = 1.2  # a rate that keeps up with this is no error in timing
 _BURST_BYTES = 16 << 20  # after about so much, a sender pauses by itself
 _LATELY = 8  # rounds
 _NEARLY = 0.85  # of the speed: a queue beside a lower rate is none of this sender's making
-_SHORT = 0.99  # of the pace: if less than this arrives in rests, the path has become slower
+_SHORT = 0.97  # of the pace: if less than this arrives in rests, the path has become slower
 _ROUND_LOOKS = 5  # of which none falls on the start or the end of a payload
 _LOOK_BYTES = 1 << 20
 _SHORTEST_LOOK_S, _LONGEST_LOOK_S = 0.006, 0.05
@@ -131,7 +131,10 @@ class Speed:
             self._gain = min(max(1 + risked_s / unnoticed_s, LEAST_GAIN), MOST_GAIN)
         if is_full:
             self.full_s = at_s
-        is_costly = is_full and self.bytes_s * looks[-1].round_trip_s > _LARGE_WINDOWS_BYTES
+        is_short = max(look.queue_s for look in looks) < QUEUE_S
+        is_costly = (
+            is_full and is_short and self.bytes_s * looks[-1].round_trip_s > _LARGE_WINDOWS_BYTES
+        )
         change = _MARGIN_STEP * (-1 if is_costly and lost_share > _BURST_SHARE else 1 / _MENDS)
         self.margin = min(max(self.margin + change, _LEAST_MARGIN), 1.0)
 
@@ -143,9 +146,7 @@ class Speed:
         good_bytes_s = sorted(rates)[len(rates) * (2 if all(losses) else 3) // 4]
         is_slower = good_bytes_s < _SHORT * RESTING_GAIN * self.margin * self.bytes_s
         if is_slower and 2 * sum(fulls) > len(fulls) == _LATELY:
-            if good_bytes_s < _LEAST_MARGIN * self.bytes_s:  # which explains its overflows
-                self.margin = 1.0
-            self.bytes_s, self._next_rest = good_bytes_s, SHORTEST_REST
+            self.bytes_s, self.margin, self._next_rest = good_bytes_s, 1.0, SHORTEST_REST
             self._resting = min(self._resting, _LATELY)
             self._rates.clear()
             self._rested.clear()

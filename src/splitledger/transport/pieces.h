@@ -8,6 +8,7 @@
 enum {
     MOST_LANES = 16,
     BLOCK_BYTES = 1 << 14, /* as in protocol/pieces.py */
+    FEWEST_PACKETS = 4,
     MARKER = 2,
     SHIFT_BYTES = 1 << 10, /* as in channel.py */
 };
@@ -74,34 +75,40 @@ static void wait_for(Turn *turn, double wait_s) {
 
 /* Sending. A piece goes to a lane whose windows take it at once, so no lane falls behind. */
 
-/* Returns what the lane could put on the wire at once, or -1 if it has a backlog. */
-static double room_in(Session *lane) {
+typedef struct {
+    double bytes;       /* that a lane could put on the wire at once, or -1 if it has a backlog */
+    double least_bytes; /* of a piece, so that few of its packets are short */
+} Room;
+
+static Room room_in(Session *lane) {
     struct tcp_info tcp = {0};
     socklen_t size = sizeof tcp;
     if (lane->outgoing.start < lane->outgoing.end)
-        return -1;
+        return (Room){-1, BLOCK_BYTES};
     if (getsockopt(lane->socket, IPPROTO_TCP, TCP_INFO, &tcp, &size) || !tcp.tcpi_pacing_rate)
-        return INFINITY; /* as this kernel does not tell */
-    if (tcp.tcpi_notsent_bytes >= BLOCK_BYTES)
-        return -1;
+        return (Room){INFINITY, BLOCK_BYTES}; /* as this kernel does not tell */
     double packet_bytes = tcp.tcpi_snd_mss, unacked = tcp.tcpi_unacked;
+    double least_bytes = fmax(BLOCK_BYTES, fmin(FEWEST_PACKETS * packet_bytes, CHUNK_BYTES));
+    if (tcp.tcpi_notsent_bytes >= BLOCK_BYTES)
+        return (Room){-1, least_bytes};
     double on_the_way = unacked - tcp.tcpi_sacked - tcp.tcpi_lost + tcp.tcpi_retrans;
     double room = (tcp.tcpi_snd_cwnd - on_the_way) * packet_bytes;
     if (tcp.tcpi_snd_wnd)
         room = fmin(room, tcp.tcpi_snd_wnd - unacked * packet_bytes);
-    return fmax(0, fmin(room, LEAVES_S * tcp.tcpi_pacing_rate) - tcp.tcpi_notsent_bytes);
+    room = fmin(room, fmax(least_bytes, LEAVES_S * tcp.tcpi_pacing_rate));
+    return (Room){fmax(0, room - tcp.tcpi_notsent_bytes), least_bytes};
 }
 
-/* If no window has room, a lane gets one block too many, as only then does its window grow. */
-static Session *choose_lane(Turn *turn, double *room) {
+/* They take turns. If no window has room one gets a piece too many, as only then does it grow. */
+static Session *choose_lane(Turn *turn, Room *chosen_room) {
     Session *chosen = NULL;
-    unsigned *last = &turn->lanes[0]->piece.last_lane, first = *last;
+    unsigned *last = &turn->lanes[0]->piece.last_lane, first = *last + 1;
     for (int n = 0; n < turn->lane_count; n++) {
         int number = (first + n) % turn->lane_count;
-        *room = room_in(turn->lanes[number]);
-        if (*room >= (chosen ? BLOCK_BYTES : 0))
-            chosen = turn->lanes[*last = number];
-        if (*room >= BLOCK_BYTES)
+        Room room = room_in(turn->lanes[number]);
+        if (room.bytes >= (chosen ? room.least_bytes : 0))
+            chosen = turn->lanes[*last = number], *chosen_room = room;
+        if (room.bytes >= room.least_bytes)
             break;
     }
     return chosen;
@@ -154,7 +161,8 @@ static void scatter_pieces(Turn *turn, Py_buffer *path, Py_buffer *link) {
         }
         if (!payload && (turn->has_rung || !(turn->payload_count || has_backlog)))
             return;
-        double room, wait_s = has_backlog ? LONGEST_NAP_S : INFINITY;
+        Room room;
+        double wait_s = has_backlog ? LONGEST_NAP_S : INFINITY;
         if (payload)
             wait_s = fmax(cell(path, FREE_S), cell(link, FREE_S) - cell(&payload->more, LEAD_S)) - at_s;
         Session *lane = wait_s > 0 ? NULL : choose_lane(turn, &room);
@@ -164,8 +172,8 @@ static void scatter_pieces(Turn *turn, Py_buffer *path, Py_buffer *link) {
             continue;
         }
         double bytes_s = fmin(cell(path, BYTES_S), cell(link, BYTES_S));
-        double most = fmin(fmin(room, BURST_S * bytes_s), CHUNK_BYTES);
-        size_t start = (size_t)cell(&payload->more, SENT), blocks = fmax(1, round(most / BLOCK_BYTES - 0.4));
+        double most = fmin(fmin(room.bytes, BURST_S * bytes_s), CHUNK_BYTES);
+        size_t start = (size_t)cell(&payload->more, SENT), blocks = fmax(most, room.least_bytes) / BLOCK_BYTES;
         size_t end = least(ready_end(payload), start + blocks * BLOCK_BYTES);
         if (end <= start) /* it has just been given up */
             return;
