@@ -72,6 +72,7 @@ def provide_kits(home: Path, source: str, given: argparse.Namespace) -> None:
     (home / "job.toml").write_text(
         f"studies = {studies}\ntrunk_servers = {SERVERS}\nin_flight = {given.in_flight}\n"
         f"batch_size = {USUAL_BATCH_SIZE // given.shrink}\n"
+        + (f"[network]\ncut_kib = {given.cut_kib}\n" if given.cut_kib else "")
     )
     lines = ['job = "job.toml"', "[hosts]", *(f'{name} = "{SERVERS_HOST}"' for name in CORE)]
     (home / "alliance.toml").write_text("\n".join(lines))
@@ -147,6 +148,7 @@ def main() -> None:
         parser.add_argument(f"--{name.replace('_', '-')}", type=type(value), default=value)
     parser.add_argument("--in-flight", type=int, default=4)
     parser.add_argument("--neighbours", type=int, default=0)
+    parser.add_argument("--cut-kib", type=int, help="narrows the cut, as for the thin epoch")
     parser.add_argument("--seconds", type=float, default=20)
     parser.add_argument("--repeats", type=int, default=3)
     given = parser.parse_args()
