@@ -26,7 +26,7 @@ It costs a server 36 µs for each saved step (20,000 calls in a loop), of about 
 ## Real runs
 
 `python -m benchmarks.bottlenecks FOLDER` makes each cause true in a run of two hospitals and two servers. These are single
-runs on two cores of a shared AMD EPYC (Zen 5, AVX-512). All ran before the last correction below, and those with a star before all four.
+runs on two cores of a shared AMD EPYC (Zen 5, AVX-512). They ran on the way, between the corrections below, and those with a star before any.
 
 | Made true | The report says |
 |---|---|
@@ -34,12 +34,12 @@ runs on two cores of a shared AMD EPYC (Zen 5, AVX-512). All ran before the last
 | Its own limit of 30 Mbit/s | hospital-1's own limit of 30 Mbit/s: 66% |
 | That link, under a limit of 100 Mbit/s * | hospital-1's link: 80% |
 | A round trip of 200 ms | hospital-1's distance: 90% of its step is round trips of 209 ms |
-| A slow bottom at one hospital | hospital-1's processors or disk: 85% |
+| A slow bottom at one hospital | hospital-1's processors or disk: 91% |
 | A slow trunk * | the servers' processors: 96% |
-| A trunk that is slow at one server * | trunk-1's processors: 63% |
+| A trunk that is slow at one server | trunk-1's processors: 41% |
 | A heavy trunk * | this machine's processors, which are 98% busy. The largest part is the servers' processors: 94% |
 | A server that runs for a tenth of the time | trunk-1, which is starved of processor time and wakes 0.38 s late |
-| All members run for a tenth of the time * | the ledger's commits: 79% |
+| All members run for a tenth of the time | the ledger's commits: 75% |
 | A slow optimiser, and a staleness of 2 | rounds: 91% |
 
 No real run has made these true: a server's full link, its memory, its credits and its disks. Nor has one had a hospital whose
@@ -50,6 +50,8 @@ processor limits an upload on lanes. Only given times test those rules.
 - **A queue is a symptom.** With a starved server, the first version said "the servers' `credits`: 81%". The healthy server's
   one credit was held by steps whose replicas waited for the starved one. A wait for credits now counts for the passes or the
   storing if those fill most of a credit's time, and storing and rounds may be blamed on any starved server.
+- **Each server's queue has its own cause.** A second run with one slow server said "`credits`: 35%", as most steps had gone to the
+  quick server, whose mix was used for both. The wait is now traced at each server. The table has that run's times, judged again.
 - **The quickest round trip is not the usual one.** In the simulator, a far hospital with jitter was told that its processor
   was slow. A step's own round trip now counts, up to twice the quickest.
 - **A server cannot time the gap before an ask.** It first did, from the decision that freed the place. But a grant goes to

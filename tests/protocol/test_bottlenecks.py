@@ -1,5 +1,7 @@
 """What is named as a job's limit, from given times of its steps."""
 
+import functools
+
 import pytest
 
 from splitledger.cluster.step_times import StepTimesOfARun
@@ -99,6 +101,13 @@ def test_a_server_that_is_spared_steps_may_still_hold_up_their_replicas() -> Non
         "trunk-1": {"b": ten({"link": 1}, waking_s=0.4)},
     }
     assert bottleneck(times, SITES).server == "trunk-1"
+
+
+def test_the_wait_for_credits_is_traced_at_each_server_by_itself() -> None:
+    usual, slow = ten({"credits": 0.07, "hospital": 0.04, "passes": 0.02}), {"passes": 0.3}
+    many = functools.reduce(StepTimes.plus, [usual] * 6)
+    times = {"trunk-0": {"a": many}, "trunk-1": {"a": ten(slow | {"credits": 0.2})}}
+    assert bottleneck(times, SITES).words.startswith("trunk-1's processors")
 
 
 def test_on_one_machine_only_a_simulated_link_is_a_link() -> None:

@@ -80,9 +80,12 @@ def bottleneck(
     by_server = {name: together(of.values()) for name, of in times.items() if of}
     used = {name: of[hospital] for name, of in times.items() if hospital in of}
     home = max(used, key=lambda name: _step_s(used[name]) * used[name].steps)
-    stages_s = _traced(own[hospital], by_server[home], hospital in (beside_the_servers or ()))
+    has_no_link = hospital in (beside_the_servers or ())
+    traced = {name: _traced(of, by_server[name], has_no_link) for name, of in used.items()}
+    stages_s = together(StepTimes(stages_s=each) for each in traced.values()).stages_s
+    busiest = max(traced, key=lambda name: traced[name].get("passes", 0.0))
     stage = max(_WORDS, key=lambda each: stages_s.get(each, 0.0))
-    found = _described(stage, stages_s, hospital, own[hospital], _if_slower(home, by_server))
+    found = _described(stage, stages_s, hospital, own[hospital], _if_slower(busiest, by_server))
     if stage == "own limit":
         return found
     waking_s = {name: of.waking_s / of.steps for name, of in by_server.items()}
@@ -116,8 +119,8 @@ def _cycle_s(times: StepTimes) -> float:
     return _step_s(times) * times.steps / max(times.places, times.steps)
 
 
-def _traced(own: StepTimes, home: StepTimes, has_no_link: bool) -> dict[Stage, float]:
-    """Returns a hospital's stages, with each that only shows another cause added to that."""
+def _traced(own: StepTimes, server: StepTimes, has_no_link: bool) -> dict[Stage, float]:
+    """Returns a hospital's stages at one server. One that only shows another is added to that."""
     stages_s = dict(own.stages_s)
     stages_s.pop("spacing", None)
 
@@ -129,11 +132,13 @@ def _traced(own: StepTimes, home: StepTimes, has_no_link: bool) -> dict[Stage, f
         move("link", "hospital")
     if has_no_link:
         move("round trips", "hospital")
-    held_s = _step_s(home) * home.steps - sum(home.stages_s.get(s, 0) for s in _WITHOUT_A_CREDIT)
-    is_busy = home.server_busy >= BUSY * home.steps
-    if home.stages_s.get("storing", 0.0) >= _MUCH * held_s:
+    held_s = _step_s(server) * server.steps - sum(
+        server.stages_s.get(s, 0) for s in _WITHOUT_A_CREDIT
+    )
+    is_busy = server.server_busy >= BUSY * server.steps
+    if server.stages_s.get("storing", 0.0) >= _MUCH * held_s:
         move("credits", "storing")
-    elif is_busy or home.stages_s.get("passes", 0.0) >= _MUCH * held_s:
+    elif is_busy or server.stages_s.get("passes", 0.0) >= _MUCH * held_s:
         move("credits", "passes")
     if is_busy:
         move("memory", "passes")
