@@ -12,6 +12,7 @@ from splitledger.config.timing import timing
 from splitledger.protocol import pieces
 from splitledger.protocol.messages import Activations, Lane
 from splitledger.protocol.ports import LinkError
+from splitledger.trunk.passes.lanes import _Pools
 from tests.simulation import model
 from tests.simulation.machines import Alliance
 from tests.simulation.network import End, FakeNetwork
@@ -142,3 +143,24 @@ def test_a_lane_that_fails_costs_no_lease_and_no_other_hospital_a_step(monkeypat
         refused = [it for it, its in alliance.oracle.replay.outcomes.items() if its.word != "saved"]
         assert 1 <= len(refused) <= alliance.shape.job.in_flight
         assert {step.hospital for step in refused} == {"hospital-0"}
+
+
+def test_lanes_that_their_server_no_longer_knows_are_replaced(monkeypatch) -> None:
+    """A hospital sends nothing on the lanes that it listens to, so it never hears of a reboot."""
+    named, forgotten = _Pools.named, set()
+
+    def unless_forgotten(pools: _Pools, name: int):
+        if (pool := named(pools, name)) in forgotten:
+            raise LinkError("the hospital's lanes have been closed")
+        if isinstance(pool, FakeOutgoing) and alliance.world.now_s < 5:
+            known.add(pool)
+        return pool
+
+    known = set()
+    monkeypatch.setattr(_Pools, "named", unless_forgotten)
+    with in_pieces(monkeypatch) as (alliance, _):
+        alliance.world.run(lambda: alliance.world.now_s > 5)
+        forgotten |= known
+        alliance.world.run(lambda: alliance.world.now_s > 45)
+        refused = outcomes(alliance).total() - outcomes(alliance)["saved"]
+        assert 1 <= refused <= len(known) * alliance.shape.job.in_flight

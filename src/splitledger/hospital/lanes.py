@@ -23,7 +23,15 @@ from splitledger.config.timing import (
 )
 from splitledger.protocol import pieces
 from splitledger.protocol.messages import Done, Lane
-from splitledger.protocol.ports import Channel, Incoming, LinkError, Network, Outgoing, Pool
+from splitledger.protocol.ports import (
+    Channel,
+    DeclinedError,
+    Incoming,
+    LinkError,
+    Network,
+    Outgoing,
+    Pool,
+)
 
 log = logging.getLogger(__name__)
 
@@ -125,7 +133,7 @@ class Lanes:
         self._up: dict[str, Opened[Outgoing]] = {}
         self._down: dict[str, Opened[Incoming]] = {}
         self._keepers: dict[asyncio.Task[None], tuple[str, Opened[Any]]] = {}
-        self._fewer: dict[str, tuple[int, float]] = {}  # lanes to a server, and until when
+        self._fewer: dict[str, tuple[int, float]] = {}  # lanes to a server, and since when
 
     @property
     def crossing_s(self) -> float:
@@ -177,7 +185,11 @@ class Lanes:
 
         If a lane cannot be opened, pools have half as many for a while. So they have if no
         connection can be opened beside live lanes, as those may have used up a proxy's limit.
+
+        A conversation that breaks off shows that the server has failed instead. Its pools then go
+        too, as a lane that only listens would never learn that its other end has lost power.
         """
+        began_s = now_s()
         async with contextlib.AsyncExitStack() as conversation:
             try:
                 dialling = self._network.dial(server, "lane" if lanes else "")
@@ -187,16 +199,26 @@ class Lanes:
                     lanes = live.lanes
                 if lanes > 1 and lanes // 2 < self._most_lanes(server):
                     log.warning("opens fewer connections for a while: %s", error)
-                    self._fewer[server] = lanes // 2, now_s() + FEWER_LANES_S
-                    for opened in self._up.get(server), self._down.get(server):
-                        if opened:
-                            opened.retire()
+                    self._fewer[server] = lanes // 2, now_s()
+                    self._retire(server)
                 raise
-            yield channel
+            try:
+                yield channel
+            except LinkError as error:
+                if not (lanes or isinstance(error, DeclinedError)):
+                    if server in self._fewer and self._fewer[server][1] >= began_s:
+                        del self._fewer[server]
+                    self._retire(server)
+                raise
+
+    def _retire(self, server: str) -> None:
+        for opened in self._up.get(server), self._down.get(server):
+            if opened:
+                opened.retire()
 
     def _most_lanes(self, server: str) -> int:
-        fewer, until_s = self._fewer.get(server, (0, -math.inf))
-        return fewer if now_s() < until_s else pieces.MOST_LANES
+        fewer, since_s = self._fewer.get(server, (0, -math.inf))
+        return fewer if now_s() < since_s + FEWER_LANES_S else pieces.MOST_LANES
 
     def _pool(
         self,
