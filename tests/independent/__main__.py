@@ -15,11 +15,6 @@ import sys
 from pathlib import Path
 
 from splitledger.learning import numerics
-from tests.independent.gaps import describe_gaps
-from tests.independent.recording import record
-from tests.independent.schedules import SCHEDULES, play, schedule_of
-from tests.independent.stalls import time_stalls
-from tests.independent.sweep import sweep
 
 
 def check(root: Path, must_finish: bool = True) -> bool:
@@ -36,6 +31,8 @@ def check(root: Path, must_finish: bool = True) -> bool:
 
 def drill(name: str, home: Path) -> bool:
     """Beyond the model a run may stop or wait, if it says why. It may never be wrong."""
+    from tests.independent.schedules import play, schedule_of
+
     ending, must_finish = play(name, home), schedule_of(name).is_within_model
     print(f"{name}: {ending}")
     ended_well = ending == "finished" if must_finish else ending != "hangs"
@@ -43,6 +40,13 @@ def drill(name: str, home: Path) -> bool:
 
 
 def main(arguments: list[str]) -> bool:
+    """It imports the audit only now, as that loads PyTorch, whose numerics must be pinned first."""
+    from tests.independent.gaps import describe_gaps
+    from tests.independent.recording import record
+    from tests.independent.schedules import SCHEDULES
+    from tests.independent.stalls import time_stalls
+    from tests.independent.sweep import sweep
+
     match arguments:
         case ["drill", home, *names]:
             return all([drill(name, Path(home, name)) for name in names or SCHEDULES])  # noqa: C419

@@ -12,7 +12,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.utils import decode_dss_signature
 
 from tests.independent.evidence import Conversation, Evidence, Life, Note, digest
-from tests.independent.reading import Reading, Round, Save, step_id
+from tests.independent.reading import Reading, Round, Save, blob_of, step_id
 from tests.independent.records import TRUNK_FILE
 from tests.independent.retraining import STUDY_VALUES, Retraining
 
@@ -181,12 +181,15 @@ def payloads(evidence: Evidence, reading: Reading, retraining: Retraining):
 
 
 def _proposals(life: Life) -> list[dict]:
-    """With a line for each entry in a group commit. To report one is to propose it."""
+    """With a line for each entry in a group commit or a group. To report one is to propose it."""
     found = []
     for line in life.of("proposed", "posted", "read", "sent"):
         kind, *fields = line.get("entry") or line["message"]
         if kind == "GroupCommit":
             found += [line | {"entry": each} for each in fields[0]]
+        elif kind == "SaveGroup":
+            shared = {"sum": blob_of(Save(*fields[0][0][1:]), fields[1])}
+            found += [line | shared | {"entry": each} for each in fields[0]]
         elif kind == "Report":
             handed_in = {"what": "proposed", "at_s": line["began_s"]}
             found += [handed_in | {"entry": each} for each in Report(*fields).entries]
@@ -198,10 +201,13 @@ def _proposals(life: Life) -> list[dict]:
 def _handed(life: Life) -> set[str]:
     """The Saves that their granters gave to this coordinator."""
     peers = {line["line"]: line["peer"] for line in life.of("opened")}
+    given = [(it, Report(*it["message"][1:]).entries) for it in life.frames("got", "Report")]
+    proposed = [(it, it["message"][1]) for it in life.frames("got", "Propose")]
+    given += [(frame, entry[1]) for frame, entry in proposed if entry[0] == "SaveGroup"]
     return {
         str(entry)
-        for frame in life.frames("got", "Report")
-        for entry in Report(*frame["message"][1:]).entries
+        for frame, entries in given
+        for entry in entries
         if entry[0] == "Save" and entry[2] == peers[frame["line"]]
     }
 
@@ -214,7 +220,8 @@ def leases(evidence: Evidence, reading: Reading, _):
         for line in (line for line in _proposals(life) if line["entry"][0] == "Save"):
             step = step_id(evidence.run, line["entry"][1])
             if line["what"] == "read":
-                read_s.setdefault((id(life), step), line["at_s"])
+                group_at = line["position"] if "sum" in line else None
+                read_s.setdefault((id(life), step, group_at), line["at_s"])
             elif any(own is life and talk.frame("Grant") for own, talk in asked[step]):
                 proposed.add(step)
             elif str(line["entry"]) not in handed:
@@ -226,12 +233,16 @@ def leases(evidence: Evidence, reading: Reading, _):
             yield f"{step.step_id} was not granted once, by {step.save.server}"
             continue
         [(life, grant)] = grants
-        took_s = read_s.get((id(life), step.step_id), math.inf) - grant["at_s"]
+        group_at = step.group and step.group.position
+        took_s = read_s.get((id(life), step.step_id, group_at), math.inf) - grant["at_s"]
         if took_s > min(_lease_s(evidence, talk) for _, talk in asked[step.step_id]):
             yield f"{step.step_id} is saved, but was seen committed {took_s:.2f} s after Grant"
     for step in (step for step in reading.decided if not step.save):
         for life, talk in asked[step.step_id]:
-            grant, seen_s = talk.frame("Grant"), read_s.get((id(life), step.step_id), -math.inf)
+            grant, seen_s = (
+                talk.frame("Grant"),
+                read_s.get((id(life), step.step_id, None), -math.inf),
+            )
             if grant and seen_s - grant["at_s"] > _lease_s(evidence, talk):
                 yield Note("a Save was seen committed after its lease, and its step was refused")
 
@@ -280,7 +291,7 @@ def _durable_s(life: Life) -> dict[str, float]:
 def _blobs(kind: str, fields: list) -> list[str]:
     if kind == "Save":
         save = Save(*fields)
-        return ["{}_{}_{}.{}".format(*save.step[0], save.trunk_digest)]
+        return [blob_of(save, save.trunk_digest)]
     closing = Round(*fields)
     contents = filter(None, (closing.sum_digest, closing.state_digest))
     return [f"{closing.version}.{content}" for content in contents]
@@ -318,7 +329,7 @@ def durable_at_the_trunk(evidence: Evidence, reading: Reading, _):
             vote = kind == "Save" and (step_id(evidence.run, fields[0]), fields[7])
             if vote and votes.get(vote, math.inf) > line["at_s"]:
                 yield f"{life.node} proposed {fields[0]} without the hospital's vote"
-            for content in _blobs(kind, fields):
+            for content in [line["sum"]] if "sum" in line else _blobs(kind, fields):
                 times_s = holders[content] | {life.node: own.get(content, math.inf)}
                 disks = {server for server, at_s in times_s.items() if at_s < line["at_s"]}
                 known = _archived_by(archived, min(*times_s.values(), line["at_s"]) - _STORING_S)
@@ -413,13 +424,11 @@ def _needed_until(reading: Reading) -> dict[str, float]:
     prunings = [(what[1], at) for what, at in reading.counted.items() if what[0] == "prune"]
     needed, start = {}, 0
     for step in reading.saved:
-        needed["gradient.{}".format(*_blobs("Save", step.save))] = math.inf
+        needed[f"gradient.{step.blob}"] = math.inf
     for closing in reading.rounds:
         version = closing.version
         for step in reading.saved[start : closing.steps]:
-            needed["gradient.{}".format(*_blobs("Save", step.save))] = reading.counted[
-                "round", version
-            ]
+            needed[f"gradient.{step.blob}"] = reading.counted["round", version]
         start = closing.steps
         for name, last in (
             (f"sum.{version}.{closing.sum_digest}", version),

@@ -1,6 +1,7 @@
 """A second reading of the log, from the table of entries in spec/entries.md."""
 
 import math
+import statistics
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -23,6 +24,12 @@ class Save(NamedTuple):
     signature: str
 
 
+class Group(NamedTuple):
+    saves: list[Save]
+    sum_digest: str
+    position: int  # at which it was prepared
+
+
 @dataclass
 class Decided:
     position: int
@@ -32,7 +39,20 @@ class Decided:
     save: Save | None  # None if it was refused
     progress: float = 0.0
     unfinished: float = 1.0
-    sites: frozenset[str] = frozenset()  # that were then in the run
+    late: int = 0  # how many saved steps the trunk that it read lacked
+    factor: float = 1.0
+    group: Group | None = None
+
+    @property
+    def blob(self) -> str:
+        """LABEL.DIGEST of the file that has its gradient."""
+        if self.group:
+            return blob_of(self.group.saves[0], self.group.sum_digest)
+        return blob_of(self.save, self.save.trunk_digest)
+
+    @property
+    def leads(self) -> bool:
+        return not self.group or self.group.saves[0] is self.save
 
     @property
     def outcome(self) -> str:
@@ -62,6 +82,10 @@ def step_id(run: str, step: list) -> str:
     return "/".join(map(str, [run, *step[0]]))
 
 
+def blob_of(first: Save, content: str) -> str:
+    return "{}_{}_{}.{}".format(*first.step[0], content)
+
+
 class Reading:
     def __init__(self, evidence: Evidence) -> None:
         self._job, self._run = evidence.job, evidence.run
@@ -85,6 +109,9 @@ class Reading:
         self._lineups = [(0, set(self._stages))]  # the servers that count, from each position on
         self._batches: set[tuple[str, int]] = set()
         self._prepared: dict[tuple, Save] = {}
+        self._groups: dict[tuple, Group] = {}  # that are prepared, by their first steps
+        self._usual_norms: dict[str, float] = {}
+        self.beyond_the_bound = 0  # how many steps had a norm that was
         self._counts: Counter[str] = Counter()
         self._needs: dict[str, dict[int, int]] = defaultdict(dict)
         self._waived: Counter[str] = Counter()
@@ -142,7 +169,35 @@ class Reading:
         planned = self._job.epochs * math.ceil(self.studies[hospital] / self._job.batch_size)
         return min(planned, self.left_with.get(hospital, planned))
 
-    def _decide(self, step: list, save: Save | None) -> None:
+    def _norm_limit(self) -> float:
+        usual = self._usual_norms
+        limit = max(1, 8 * statistics.median_low(usual.values())) if usual else 100
+        if limit > 100:  # which more than half of all sites must call for
+            silent = [0.0] * len(self.cursors.keys() - self.retired - usual.keys())
+            limit = max(100, 8 * statistics.median_low([*usual.values(), *silent]))
+        return limit
+
+    def _lateness(self, save: Save, index: int) -> int:
+        return index - (self.rounds[save.version - 1].steps if save.version else 0)
+
+    def _factor(self, save: Save, index: int, limit: float) -> float:
+        """As journal/step-in-detail.md has it, for the step that is saved at this index."""
+        late, bound, norm = (
+            self._lateness(save, index),
+            self._job.staleness_steps,
+            save.gradient_norm,
+        )
+        ratio = 1.0 if late <= bound else max(bound, 1) / late
+        return ratio * ratio * (1.0 if norm <= limit else (limit / norm) * (limit / norm))
+
+    def _weigh(self, step: Decided, limit: float) -> None:
+        save, index = step.save, len(self.saved)
+        step.late, step.factor = self._lateness(save, index), self._factor(save, index, limit)
+        self.beyond_the_bound += save.gradient_norm > limit
+        before = self._usual_norms.get(step.hospital, norm := min(save.gradient_norm, limit))
+        self._usual_norms[step.hospital] = before + (norm - before) / 8
+
+    def _decide(self, step: list, save: Save | None, limit: float | None = None) -> None:
         (hospital, *cursor), batch = step
         if hospital in self.retired or self.cursors[hospital] != tuple(cursor):
             return
@@ -157,7 +212,7 @@ class Reading:
             self.decided[-1].save = save
             self.decided[-1].progress = len(self.saved) / (len(self.saved) + self._steps_left())
             self.decided[-1].unfinished = self._unfinished()
-            self.decided[-1].sites = frozenset(self.cursors.keys() - self.retired)
+            self._weigh(self.decided[-1], limit or self._norm_limit())
             self.saved.append(self.decided[-1])
             self._batches.add((hospital, batch))
             self._counts[hospital] += 1
@@ -172,6 +227,42 @@ class Reading:
     def _seal(self, step: list, lease_left_ms: int) -> None:
         if save := self._prepared.get(tuple(step)):
             self._decide(save.step, save if lease_left_ms > 0 else None)
+
+    def _savegroup(self, entries: list, sum_digest: str) -> None:
+        saves = [Save(*fields) for _, *fields in entries]
+        hospital, *cursor = first = tuple(saves[0].step[0])
+        is_alike = len({(save.server, *save.shard) for save in saves}) == 1
+        is_known = first in self._groups and self._groups[first][:2] == (saves, sum_digest)
+        if self.cursors[hospital] == tuple(cursor) and is_alike and not is_known:
+            self._groups[first] = Group(saves, sum_digest, self._position)
+
+    def _sealgroup(self, first: list, prepared_at: int, lease_left_ms: int) -> None:
+        if not (group := self._groups.get(tuple(first))) or group.position != prepared_at:
+            return
+        del self._groups[tuple(first)]
+        limit, start = self._norm_limit(), len(self.saved)
+        factors = [self._factor(save, n, limit) for n, save in enumerate(group.saves, start)]
+        are_alike = min(factors) >= 0.75 * max(factors)
+        if lease_left_ms > 0 and are_alike and self._would_save_in_turn(group.saves):
+            for save in group.saves:
+                self._decide(save.step, save, limit)
+                self.saved[-1].group, self.saved[-1].factor = group, min(factors)
+
+    def _would_save_in_turn(self, saves: list[Save]) -> bool:
+        cursors, batches = dict(self.cursors), set()
+        for save in saves:
+            (hospital, incarnation, sequence), batch = save.step
+            if (
+                cursors[hospital] != (incarnation, sequence)
+                or {hospital, save.server} & self.retired
+                or (hospital, batch) in batches
+                or (hospital, batch) in self._batches
+                or save.version < self.pruned
+            ):
+                return False
+            cursors[hospital] = incarnation, sequence + 1
+            batches.add((hospital, batch))
+        return True
 
     def _groupcommit(self, entries: list) -> None:
         for kind, *fields in entries:
@@ -195,6 +286,7 @@ class Reading:
     def _round(self, *fields) -> None:
         closing, applied = Round(*fields), self.rounds[-1].steps if self.rounds else 0
         crosses = any(applied < snapshot.steps < closing.steps for snapshot in self.snapshots)
+        crosses |= closing.steps < len(self.saved) and not self.saved[closing.steps].leads
         is_next = closing.version == len(self.rounds) + 1 and closing.aggregator not in self.retired
         if is_next and applied < closing.steps <= len(self.saved) and not crosses:
             self.rounds.append(closing)

@@ -138,7 +138,8 @@ def in_order(evidence: Evidence, reading: Reading, _):
 
 def replay(evidence: Evidence, reading: Reading, retraining: Retraining):
     yield from retraining.differences
-    yield from [Note("a step was weighed down for its norm")] * retraining.beyond_the_bound
+    yield from [Note("a step was weighed down for its norm")] * reading.beyond_the_bound
+    yield from (Note("a step was saved in a group") for step in reading.saved if step.group)
 
 
 def snapshots(evidence: Evidence, reading: Reading, retraining: Retraining):

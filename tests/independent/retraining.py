@@ -1,7 +1,7 @@
 """Trains again from the seed: one saved step after another, in one thread, in the log's order.
 
-It borrows the layers and the optimisers from `learning/`. Which weights a step reads, how it is
-weighed and how a round is summed are worked out here, from journal/step-in-detail.md. It always
+It borrows the layers and the optimisers from `learning/`. Which weights a step reads, and how
+a group and a round are summed, are worked out here, from journal/step-in-detail.md. It always
 computes with whole tensors, and works out for itself what a sparse cut should have sent of them.
 """
 
@@ -40,7 +40,6 @@ class Retraining:
         job, self._is_sparse = evidence.job, evidence.is_sparse
         if self._is_sparse:
             job = replace(job, network=replace(job.network, cut="float32"))
-        self.beyond_the_bound = 0  # how many steps had a norm that was
         self.applied: dict[str, int] = {}  # a hospital's steps, by the digest of its weights
         self.sizes: dict[str, tuple[int, int]] = {}  # of the activations and their gradient
         self.differences: list[str] = []
@@ -59,8 +58,7 @@ class Retraining:
         self._trunk_state = self._trunk.initial_state()
         self._served = {0: self._trunk.served(self._trunk_state)}
         self._last_reader = {step.save.version: n for n, step in enumerate(reading.saved)}
-        self._pending: list[tuple[int, float, str, bytes]] = []  # as `_round` names them
-        self._usual_norms: dict[str, float] = {}
+        self._pending: list[tuple[Decided, bytes]] = []  # with their trunk gradients
         self._full = {name: evidence.place(name, 0)[2] for name in evidence.studies}
         self._batches = {
             name: job.epochs * math.ceil(studies / job.batch_size)
@@ -77,14 +75,14 @@ class Retraining:
             if save.version not in self._served or save.private_version not in states:
                 self.differences.append(f"{step.step_id} read weights that it could not have")
                 return
-            self._step(index, step)
+            self._step(step)
             if self._last_reader[save.version] == index:
                 del self._served[save.version]
             if index + 1 in rounds:
                 self._round(rounds[index + 1], step)
             self._keep_parts(index + 1)
 
-    def _step(self, index: int, step: Decided) -> None:
+    def _step(self, step: Decided) -> None:
         save, model, states = step.save, self._models[step.hospital], self._states[step.hospital]
         own = model.begin(states[save.private_version], step.batch)
         middle = self._trunk.forward(self._served[save.version], own.activations)
@@ -111,11 +109,7 @@ class Retraining:
         states[applied + 1] = model.apply(states[applied], gradient, step.progress)
         self.applied[digest(states[applied + 1])] = applied + 1
         states.pop(applied + 1 - self._job.in_flight, None)
-        contained = self._reading.rounds[save.version - 1].steps if save.version else 0
-        late, bound = index - contained, self._job.staleness_steps
-        ratio = 1.0 if late <= bound else max(bound, 1) / late
-        weight = ratio * ratio * self._within_bound(step, save.gradient_norm, self._usual_norms)
-        self._pending.append((late, weight, save.shard[0], trunk_gradient))
+        self._pending.append((step, trunk_gradient))
 
     def _compare_norms(self, step: Decided, gradient: bytes) -> None:
         """The log's number decides a step's weight, so it is computed here as well."""
@@ -123,30 +117,39 @@ class Retraining:
         if not math.isclose(logged := step.save.gradient_norm, norm, rel_tol=1e-3):
             self.differences.append(f"{step.step_id} has norm {norm}, but the log has {logged}")
 
-    def _within_bound(self, step: Decided, norm: float, usual: dict[str, float]) -> float:
-        bound = max(1, 8 * statistics.median_low(usual.values())) if usual else 100
-        if bound > 100:  # which more than half of all sites must call for
-            silent = [0.0] * len(step.sites - usual.keys())
-            bound = max(100, 8 * statistics.median_low([*usual.values(), *silent]))
-        self.beyond_the_bound += norm > bound
-        before = usual.get(step.hospital, min(norm, bound))
-        usual[step.hospital] = before + (min(norm, bound) - before) / 8
-        return 1.0 if norm <= bound else (bound / norm) * (bound / norm)
+    def _terms(self) -> list[tuple[Decided, dict[str, np.ndarray]]]:
+        """Returns each pending group's first step with the group's sum."""
+        terms = []
+        for step, gradient in self._pending:
+            if step.leads:
+                terms.append((step, {}))
+            for name, values in safetensors.numpy.load(gradient).items():
+                terms[-1][1][name] = terms[-1][1].get(name, np.float32(0)) + values
+        for step, total in terms:
+            if step.group:
+                content = digest(safetensors.numpy.save(total))
+                self._compare(f"the group of {step.step_id}", content, step.group.sum_digest)
+        return terms
 
     def _round(self, closing: Round, last: Decided) -> None:
-        bound, pending, self._pending = self._job.staleness_steps, self._pending, []
-        weights, subtotals, sums = [each[1] for each in pending], defaultdict(dict), {}
-        for _, weight, partial_aggregator, gradient in pending:
-            own = subtotals[partial_aggregator]
-            for name, values in safetensors.numpy.load(gradient).items():
-                own[name] = own.get(name, np.float32(0)) + values * np.float32(weight)
+        bound, terms, subtotals, sums = (
+            self._job.staleness_steps,
+            self._terms(),
+            defaultdict(dict),
+            {},
+        )
+        pending, self._pending = [step for step, _ in self._pending], []
+        weights = [step.factor for step in pending]
+        for step, term in terms:
+            own = subtotals[step.save.shard[0]]
+            for name, values in term.items():
+                own[name] = own.get(name, np.float32(0)) + values * np.float32(step.factor)
         for subtotal in subtotals.values():
             for name, values in subtotal.items():
                 sums[name] = sums.get(name, np.float32(0)) + values
         total = safetensors.numpy.save(sums)
-        staleness = sum(min(late, bound) for late, *_ in pending) / len(pending)
-        steps = self._reading.saved[closing.steps - len(pending) : closing.steps]
-        own = (each.batch / self._batches[each.hospital] for each in steps)
+        staleness = sum(min(step.late, bound) for step in pending) / len(pending)
+        own = (each.batch / self._batches[each.hospital] for each in pending)
         shares = min(last.progress, statistics.fmean(own)), last.unfinished
         facts = RoundFacts(closing.version, len(pending), math.fsum(weights), staleness, *shares)
         self._trunk_state = self._trunk.advance(self._trunk_state, total, facts)

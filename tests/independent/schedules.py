@@ -59,6 +59,7 @@ _CHANGING = "studies = [4800, 3200, 1610]\n"
 _FAST = 'in_flight = 8\ntrunk_servers = 4\n[network]\ncut = "sparse"'
 _CODE = Path(__file__).with_name("network")
 _NORMED = f'[network]\nbuild = "normed:build"\npath = "{_CODE}"\ncut = "float32"\n'
+_LARGE = _NORMED.replace("normed:", "large:")
 _THIN = '[[pace]]\ntarget = "hospital-{}"\nlink_mbit_s = 30\nrtt_ms = 40\n'
 
 SCHEDULES = {
@@ -127,6 +128,14 @@ SCHEDULES = {
     "running-statistics": Schedule(
         _USUAL + _NORMED,
         "0.2 kill trunk-0 1, 0.4 snapshot, 0.5 wipe trunk-1, 0.5 wipe hospital-1, 0.7 kill * 0",
+    ),
+    # The trunk has 7.5 MiB, so busy servers store one sum for several steps.
+    "groups": Schedule(
+        "studies = [1600, 1300, 1000, 650]\ntrunk_memory_mib = 1024\n"
+        f"{_LARGE}{_LONG_ROUNDS}\nstaleness_steps = 96",
+        "0.15 kill trunk-1 1, 0.3 pause trunk-2 11, 0.45 snapshot, 0.55 wipe trunk-1,"
+        "0.7 pause ledger-* 3, 0.85 kill * 0",
+        "0.4 kill coordinator 1, 0.65 stop coordinator 4",
     ),
     "one-server": Schedule(
         _USUAL + "trunk_servers = 1\nin_flight = 1",

@@ -124,14 +124,9 @@ def tap_tls(notebook: Notebook) -> None:
             self._in.feed(buffer[:count], began_s)
             return count
 
-        def write_for(self, data, for_ms):
-            began_s, count = time.monotonic(), super().write_for(data, for_ms)
-            self._out.feed(memoryview(data)[:count], began_s)
-            return count
-
-        def read_for(self, buffer, for_ms):
-            began_s, count = time.monotonic(), super().read_for(buffer, for_ms)
-            self._in.feed(buffer[:count], began_s)
+        def _pump(self, direction, buffer):
+            began_s, count = time.monotonic(), super()._pump(direction, buffer)
+            (self._in if direction == "pump_in" else self._out).feed(buffer[:count], began_s)
             return count
 
         def close(self):
