@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import gc
 import math
 import random
 import time
+import weakref
 from collections.abc import AsyncIterator
 from typing import NamedTuple
 
@@ -17,6 +19,7 @@ from splitledger.protocol.pieces import BLOCK_BYTES
 from splitledger.protocol.ports import Incoming, LinkError, Outgoing
 from splitledger.transport import channel as channels
 from splitledger.transport.link import BYTES_S
+from splitledger.transport.pools import LaneFacts
 from tests.contracts.benches import SERVER, Bench, on_both, on_real
 from tests.simulation.pieces import Piece
 
@@ -215,6 +218,70 @@ async def test_a_lane_that_loses_its_pieces_without_a_word_costs_no_lease(bench:
         both.out._sessions = both.out._sessions[1:]
         with pytest.raises(LinkError, match="one of them has been silent"):
             await asyncio.wait_for(both.received(1), 3 * timing().silence_s)
+
+
+@on_real
+async def test_nor_does_one_that_is_cut_in_mid_payload_while_the_others_go_on(bench: Bench) -> None:
+    async def cutting_one(data: bytes) -> bytes:
+        if len(data) > BLOCK_BYTES and not cut:
+            cut.append(data)
+            await asyncio.Future()
+        return data
+
+    cut = list[bytes]()
+    async with pools(bench) as both, asyncio.timeout(30):
+        bench.on_the_way = cutting_one
+        with pytest.raises(LinkError, match="one of them has been silent"):
+            await both.moved(1)
+
+
+@on_real
+async def test_a_silent_lane_is_borne_for_two_silences(bench: Bench) -> None:
+    async with pools(bench) as both:
+        since_s, silence_s = both.into._awaited_s, timing().silence_s
+
+        def judge(at_s: float) -> None:
+            lanes = [LaneFacts(0, False, -1, heard_s, since_s, 0) for heard_s in (since_s, at_s)]
+            both.into._require_heard(lanes, at_s)
+
+        judge(since_s + 2 * silence_s - 0.1)
+        with pytest.raises(OSError, match="one of them has been silent"):
+            judge(since_s + 2 * silence_s + 0.1)
+
+
+@on_real
+async def test_passes_that_end_at_any_moment_mix_up_nothing_and_leave_nothing(bench: Bench) -> None:
+    async def a_pass(both: Pools, ticket: int) -> None:
+        """The room goes from pass to pass, and a pass that has ended has left it as zeros."""
+        data, room = bytes([1 + ticket % 255]) * chance.randrange(1, len(DATA)), rooms.pop()
+        assert not room.strip(b"\0")
+        both.expected.add(ticket)
+        receiving = asyncio.create_task(both.into.receive(ticket, memoryview(room)[: len(data)]))
+        sending = asyncio.create_task(both.out.send(ticket, data))
+        await asyncio.wait([receiving], timeout=chance.choice([0, 0.002, 0.02, None]))
+        await stop(*chance.sample([receiving, sending], 2))
+        both.expected.discard(ticket)
+        if not receiving.cancelled() and not receiving.exception():
+            whole.append(ticket)
+            assert room.startswith(data)
+        assert not room.replace(data[:1], b"").strip(b"\0")
+        room[:] = bytes(len(room))
+        rooms.insert(0, room)
+
+    chance, rooms, whole, ends = random.Random(1), [bytearray(len(DATA)) for _ in range(4)], [], []
+    for number in range(4):
+        bench.folder /= str(number)
+        async with pools(bench) as both, asyncio.timeout(60):
+            for ticket in range(0, 30, 3):
+                if ticket == 24:
+                    asyncio.get_running_loop().call_later(0.003, both.lanes[number].hang_up)
+                await every(a_pass(both, ticket + n) for n in range(3))
+            ends += map(weakref.ref, both[:2])
+    del both
+    async with asyncio.timeout(30):  # a thread would keep its pool, and a pool its descriptors
+        while gc.collect() >= 0 and any(each() for each in ends):
+            await asyncio.sleep(0.1)
+    assert len(whole) > 10
 
 
 @on_real

@@ -47,7 +47,8 @@ def test_pieces_carry_the_same_bits_whatever_fails(tmp_path: Path) -> None:
     run.assert_promises_kept()
     assert run.report["activation_bytes"] == run.report["gradient_bytes"] == 3210 << 19
     for hospital in run.folder.job().hospitals:
-        assert " Lane " in run.folder.egress(hospital).read_text()
+        record = run.folder.egress(hospital).read_text()
+        assert " Lane " in record and " ActivationsPart " in record
     said = [run.said_by(node) for node in run.folder.job().hospitals + run.folder.job().servers]
     assert not any("Traceback" in words for words in said)
     for nodes in said[:2], said[2:]:

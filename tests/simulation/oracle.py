@@ -161,8 +161,12 @@ class Oracle:
         left = self._pieces.get((end.process, end.peer, piece.ticket))
         is_next = left is not None and sum(map(len, left.values())) == piece.start
         whole = b"".join([*(left or {}).values(), content])
+        is_a_tensor = (whole[:16] * (len(whole) // 16 + 1)).startswith(whole)  # as the model's are
         self._require(
-            is_next and whole[:4] in _DECLARED[messages.Activations] and PRIVATE not in whole,
+            is_next
+            and whole[:4] in _DECLARED[messages.Activations]
+            and is_a_tensor
+            and PRIVATE not in whole,
             f"boundary: {end.process.name} sent a piece with something of its own",
         )
         if left is not None:
