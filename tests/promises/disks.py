@@ -114,7 +114,20 @@ def log_copy(state, run):
             entries += (
                 {"at": position, **each} for each in _plain(msgspec.msgpack.decode(entry), run)
             )
-    return chains, entries
+    return chains, [*_sealed_step_by_step(entries)]
+
+
+def _sealed_step_by_step(entries):
+    """Turns a group's seal into a `Seal` for each step, which says where its `Save` is."""
+    groups = {}
+    for entry in entries:
+        if entry["kind"] == "Save" and entry["group"]:
+            groups[entry["group"][0], entry["at"]] = entry["group"]
+        if entry["kind"] == "SealGroup":
+            steps = groups.get((entry["step"], entry["prepared_at"]), ())
+            yield from (entry | {"kind": "Seal", "step": step} for step in steps)
+        else:
+            yield entry
 
 
 def _plain(entry, run):
@@ -124,14 +137,29 @@ def _plain(entry, run):
     match entry:
         case ["GroupCommit", inner]:
             return [plain for each in inner for plain in _plain(each, run)]
-        case ["Save", [step, _], _, shard, version, _, _, gradient, *_]:
+        case ["Save", [step, _], server, shard, version, _, _, gradient, *_]:
             return [
                 {
                     "kind": "Save",
                     "step": name(step),
+                    "server": server,
                     "shard": shard,
                     "digest": gradient.hex(),
                     "version": version,
+                    "group": [],
+                }
+            ]
+        case ["SaveGroup", saves, total]:  # each of its steps has the sum for its gradient
+            saves = [_plain(each, run)[0] for each in saves]
+            group = [each["step"] for each in saves]
+            return [each | {"group": group, "digest": total.hex()} for each in saves]
+        case ["SealGroup", first, prepared_at, left_ms]:
+            return [
+                {
+                    "kind": "SealGroup",
+                    "step": name(first),
+                    "prepared_at": prepared_at,
+                    "left_ms": left_ms,
                 }
             ]
         case ["Seal", step, left_ms]:

@@ -143,6 +143,28 @@ class Faults:
             for machine in machines:
                 machine.shape(mute=-1, deafen=-1)
 
+    def _reboot(self, names, chance, kind):
+        """The machines lose power, and with it their connections. No peer is told of that."""
+        machines = {self.rig.machines[name] for name in names}
+        for machine in machines:
+            machine.shape(mute=1, deafen=1)
+        self.rig.signal(signal.SIGSTOP, *names)
+        for machine in machines:
+            shell(f"{machine.inside} ss --kill --tcp state connected")
+        self.rig.kill(*names)
+        yield
+        for machine in machines:
+            machine.shape(mute=-1, deafen=-1)
+        self.rig.start(*names)
+
+    def _tear(self, names, chance, kind):
+        """A few of their machines' connections are reset, among which are lanes in mid-payload."""
+        for machine in {self.rig.machines[name] for name in names}:
+            found = machine.busy_connections()
+            for own, peer in chance.sample(found, min(len(found), chance.randint(1, 3))):
+                shell(f"{machine.inside} ss --kill --tcp src {own} dst {peer}")
+        yield
+
     def _copy(self, names, chance, kind):
         """Each is paused while its disk is copied, for a later `rollback`."""
         for name in names:

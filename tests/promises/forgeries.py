@@ -125,9 +125,32 @@ def a_hospital_hears_of_a_step_that_is_on_no_disk(record, job):
 
 @breaks("S5")
 def a_step_is_on_one_machine(record, job):
-    entry(job, "Save", saved(job)[0])[0]["shard"] = [
-        name for name in job["chains"] if record["machines"][name] == record["machines"]["trunk-0"]
-    ]
+    machines = record["machines"]
+    for save in entry(job, "Save", saved(job)[0]):
+        save["shard"] = [name for name in job["chains"] if machines[name] == machines["trunk-0"]]
+
+
+def last_of_a_group(job):
+    """Returns the saved steps, and the index of one that ends a group."""
+    view = [step for step in job["log"] if step["outcome"] == "saved"]
+    sealed = {(each["step"], each["at"]) for each in job["entries"] if each.get("prepared_at")}
+    return view, max(
+        n for n, step in enumerate(view) if (step["step_id"], step["position"]) in sealed
+    )
+
+
+@breaks("S2")
+def a_group_is_saved_in_another_order(record, job):
+    steps, last = last_of_a_group(job)
+    one, other = (job["log"].index(steps[n]) for n in (last - 1, last))
+    job["log"][one], job["log"][other] = job["log"][other], job["log"][one]
+
+
+@breaks("S9")
+def a_round_ends_within_a_group(record, job):
+    next(each for each in job["entries"] if each["kind"] == "Round")["steps"] = last_of_a_group(
+        job
+    )[1]
 
 
 @breaks("S6")
@@ -266,7 +289,8 @@ def in_first_zone(record, names):
 
 @breaks("Z1")
 def a_step_is_in_one_zone(record, job):
-    entry(job, "Save", saved(job)[-1])[0]["shard"] = in_first_zone(record, job["chains"])
+    for save in entry(job, "Save", saved(job)[-1]):
+        save["shard"] = in_first_zone(record, job["chains"])
 
 
 @breaks("Z1")

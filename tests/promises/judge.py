@@ -56,6 +56,7 @@ def judge(record):
             view = Job(record, name, job)
             for check in (
                 steps,
+                groups,
                 histories,
                 boundary,
                 log_copies,
@@ -99,6 +100,7 @@ class Job:
         self.entries = collections.defaultdict(list)
         for entry in job["entries"]:
             self.entries[entry["kind"]].append(entry)
+        self.saves = self._sealed_saves()
         self.gone = {*record["dismissed"], *job.get("absent", ())}
         self.hospitals = [each for each in self.spec["studies"] if each not in self.gone]
         self.servers = [each for each in job["chains"] if each not in self.gone]
@@ -122,6 +124,21 @@ class Job:
             if of
         ]
         self.is_stopped = bool(self.entries["Stop"])
+
+    def _sealed_saves(self):
+        """Each saved step's `Save`, if a `Seal` with time left follows it where the step is saved.
+
+        A step may also have been in groups that are void.
+        """
+        prepared, found = {}, {}
+        for save in self.entries["Save"]:
+            prepared.setdefault((save["step"], save["at"] if save["group"] else None), save)
+        positions = {step["step_id"]: step["position"] for step in self.saved}
+        for seal in self.entries["Seal"]:
+            save = prepared.get((step := seal["step"], seal.get("prepared_at")))
+            if save and save["at"] <= seal["at"] == positions.get(step) and seal["left_ms"] > 0:
+                found[step] = save
+        return found
 
     def succeeded(self, verb):
         return [each for each in self.commands if verb in each["words"][:2] and each["status"] == 0]
@@ -211,23 +228,13 @@ def steps(job):
                 is_whole,
                 f"{name} has saved {len(own)} of {len(wanted)} batches in a finished run",
             )
-    saves, seals = {}, collections.defaultdict(list)
-    for entry in job.entries["Save"]:
-        saves.setdefault(entry["step"], entry)
-    for entry in job.entries["Seal"]:
-        seals[entry["step"], entry["at"]].append(entry["left_ms"])
     sent = {}
     for lines in job.job["egress"].values():
         for when, _, kind, step, _ in lines:
             sent.setdefault((f"{job.job['run']}/{step}", kind), when)
     for step in job.saved:
-        name, save = step["step_id"], saves.get(step["step_id"])
-        is_sealed = (
-            save
-            and save["at"] <= step["position"]
-            and max(seals[name, step["position"]], default=0) > 0
-        )
-        yield "O2", is_sealed, f"{name} is saved without a Save and then a Seal with time left"
+        name, save = step["step_id"], job.saves.get(step["step_id"])
+        yield "O2", save, f"{name} is saved without a Save and then a Seal with time left"
         if save and len(job.machines(job.job["chains"])) > 1:
             yield (
                 "S5",
@@ -252,6 +259,18 @@ def steps(job):
             range(1, last["version"] + 1)
         )
         yield "S9", is_whole, f"the rounds contain {last['steps']} of {len(job.saved)} saved steps"
+
+
+def groups(job):
+    """A sum cannot be taken apart, so a group is saved whole, and enters one round whole."""
+    names = [step["step_id"] for step in job.saved]
+    ends = {each["steps"] for each in job.entries["Round"]}
+    for index, name in enumerate(names):
+        if group := job.saves.get(name, {}).get("group"):
+            start = index - group.index(name)
+            is_whole = names[start : start + len(group)] == group
+            yield "S2", is_whole, f"{name} is saved without the rest of {group}"
+            yield "S9", index == start or index not in ends, f"a round ends within {group}"
 
 
 def histories(job):
@@ -550,10 +569,9 @@ def zones(job):
     zoned = [each["at"] for each in job.entries["Zoned"] if each["of"] == named]
     yield "Z5", zoned, "the log lacks the zones of the alliance file"
     since = min(zoned, default=0) if job.record.get("is_zoned_late") else 0
-    saves = {entry["step"]: entry for entry in reversed(job.entries["Save"])}
     for step in job.saved:
         if step["position"] > since:
-            shard = saves.get(step["step_id"], {}).get("shard", ())
+            shard = job.saves.get(step["step_id"], {}).get("shard", ())
             yield "Z1", len(job.zones(shard)) > 1, f"{step['step_id']} is saved on {shard} only"
     for fault in job.record["faults"]:
         if fault["kind"] == "destroy":
@@ -613,7 +631,6 @@ def autopsies(job):
         for name, server in servers.items():
             for blob in server["blobs"]:
                 holders[blob].append(name)
-        saves = {entry["step"]: entry for entry in reversed(job.entries["Save"])}
         pruned = job.pruned_sums(length + 50)
 
         def is_safe(blob, holders=holders, lost=lost):
@@ -641,12 +658,12 @@ def autopsies(job):
             ):
                 yield (
                     "S4",
-                    name in seals,
+                    name in seals and length >= step["position"],
                     f"{name} was reported saved, and no server's disk had its Seal",
                 )
-            gradient = (
-                f"gradient.{'_'.join(name.split('/')[1:])}.{saves.get(name, {}).get('digest')}"
-            )
+            save = job.saves.get(name, {})
+            first, *_ = save.get("group") or [name]
+            gradient = f"gradient.{'_'.join(first.split('/')[1:])}.{save.get('digest')}"
             for promise in ("S1", "Z4") if autopsy["whole_at"] else ("S1",):
                 yield (
                     promise,

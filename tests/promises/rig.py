@@ -68,6 +68,14 @@ def build_wide(setting):
     return SplitNetwork(bottom=bottom, trunk=trunk, head=network.head, input_shape=(1, 32, 32))
 
 
+def build_heavy(setting):
+    # It has those activations, and those 9 MiB of weights.
+    network = build_wide(setting)
+    trunk = nn.Sequential(network.trunk[0], build_large(setting).trunk)
+    return SplitNetwork(bottom=network.bottom, trunk=trunk, head=network.head,
+                        input_shape=(1, 32, 32))
+
+
 class Fragile(nn.Module):
     # At a trunk server, it hangs or ends its process while a file says so, and notes that there.
     def forward(self, features):
@@ -198,6 +206,12 @@ class Machine:
             host = ".".join(map(str, bytes.fromhex(peer[:8])[::-1]))
             found.add("listens" if state == "0A" else f"{host}:{int(peer[9:], 16)}")
         return found
+
+    def busy_connections(self):
+        """Returns both ends of each connection that has carried more than 1 MB."""
+        text = subprocess.check_output([*self.inside.split(), "ss", "-tinHO"], text=True)
+        busy = (line for line in text.splitlines() if re.search(r"bytes_\w+:\d{7}", line))
+        return [line.split()[3:5] for line in busy]
 
     def sent_bytes(self):
         return int(re.search(rf"\b{self.port}:\s*(\d+)", Path("/proc/self/net/dev").read_text())[1])
