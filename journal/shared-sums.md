@@ -4,10 +4,6 @@ A server adds up its voted steps, and stores one sum in three zones in place of 
 *group* whole, or voids it. The rule is in [`spec/entries.md`](../spec/entries.md#groups), and its model in
 [`spec/groups.pml`](../spec/groups.pml).
 
-**Status.** Only the model is released. The rest is on the branch `sums`, in three changes that can be taken in turn:
-groups, a bound on what waits behind a round, and a check of each round in another zone. The last section says what must
-be done first.
-
 ## The problem
 
 Every step sent its trunk gradient to two other servers, and synced it at three. That is 1.1 MB for the stand-in, 94 MB
@@ -64,7 +60,7 @@ be stored after the votes. So waiting costs a step one round of replicas, and mu
 | no other gradient is waiting or being stored, and none has come lately at a busy server | It would meet no other. |
 | an earlier step of its hospital runs at another server | Steps that take turns between servers would each wait for a whole group. Groups thus need hospitals that keep to one server. |
 | there is no free buffer | Nothing waits for memory, so a stalled hospital's buffers hold nobody up. |
-| half of the rest of its lease has passed | Its hospital is slow to vote, or an earlier step is stuck. |
+| it is not ready for a group by the middle of its lease | Its hospital is slow to vote, or an earlier step is stuck. |
 | a step of its hospital was refused within a group in the last 30 s | One hospital could otherwise void every group. |
 
 A pure group commit, which takes what has gathered while the last sum was stored, makes groups of one or two on a quick
@@ -73,9 +69,41 @@ makes the others staler, so all servers together wait for no more than a third o
 12 steps on three servers, and only 3 on sixteen. Three is enough there for 85 steps a second, but not for a quarter of
 the bytes.
 
-The buffers are cut out of the server's budget once, and only from what its credits could not use for passes. Two groups
-and a sum are 25 gradients, which is 2.4 GB for ResNet-50. A budget that splitledger chooses has that much more, if it is
-at most half of the machine's spare memory.
+The buffers are cut out of the server's budget once, from what its credits could not use for passes, or else one pass's
+memory in sixteen. Two groups and a sum are 25 gradients, which is 2.4 GB for ResNet-50. A budget that splitledger chooses
+has that much more, if it is at most half of the machine's spare memory.
+
+A step that waits keeps its place in flight. So `operations/sizing.py` adds those steps to `in_flight`, but only one for
+every 150 steps of the job: [in a job of 4,800 steps](busy-cores.md#what-staleness-costs), 32 steps at once cost no
+accuracy, and 48 cost 0.01.
+
+## What a second reading found
+
+The rule in `State` held. The faults were all in how a server uses it, and cost only time. The simulator showed only the last.
+
+| Fault | Mend |
+|---|---|
+| A step that had waited half of its lease went alone, even if it waited only for the disks. So a slow disk got up to twelve times the writes. ViT-B/16's groups grew for 5 s, where a lease of 10 s left them less. | A step that is ready waits for its group. While a group is under way, no more steps run than have buffers. |
+| If one lease ended while a sum was being stored, all the group's steps went alone. One hospital with a short lease could do that to every group. | Only that step leaves. A step whose lease is too short for a sum to be stored joins no group. |
+| With long passes, a site had a home on every server, so its steps took turns and went alone. That is every real network at 224 pixels. | A site keeps to one server where groups would have four steps or more. Below that, an even load is worth more. |
+| A server that lacked memory for all its credits had no buffers. Large servers usually do. | It gives up one pass in sixteen. |
+| A server that heard the ledger, but could not write to it, kept its groups' steps for as long as that lasted. | After 0.4 s it also has the coordinator propose the entry. |
+
+Our first mend let the steps of a void group wait for the next one too. A fault test then lost two steps, as its ledger
+was as slow with the second group. So after a void group, steps that are past the middle of their leases still go alone.
+The mends for homes and for memory have been tested only as pure rules, as they need servers of about 32 cores each.
+
+## One path, and the stand-in
+
+A lone step is a group of one in the state, the rounds, the replicas, repair and replay. It is stored by the same function.
+But it keeps its own two entries. A `Save` may be prepared while earlier steps are undecided, and travels in the
+coordinator's group commit. A `SaveGroup` must wait for its hospital's earlier steps. With only the group's entries, a
+hospital of the stand-in would pay two commits in turn for each step in flight. Stored jobs need `Save` and `Seal` in any case.
+
+The stand-in forms no groups, by this reckoning and not by a measurement. Its replicas take 8 of a step's 130 ms of
+processor time. Sixteen servers may let three steps wait, which saves 5 ms, less a copy, an addition and two entries of the
+group's own that every server reads. That is under 4% on a busy machine. But a sum cannot be stored before the votes, so
+each step would wait for its replicas, and on separate machines a step's latency binds the job.
 
 ## What was checked
 
@@ -94,38 +122,89 @@ was refused already. And its operator did not retire the last two hospitals when
 with no group. On real processes, 72 steps in groups of up to six outlast a killed server and a wiped hospital, and pass
 `verify` and `replay`. The 16 stored runs give the same facts and the same plan of replay as before.
 
+A second pass found all 79 planted bugs caught with the bound and the check of rounds in place. Of 210 new seeds with
+groups, among them pruning, repairs, stragglers, zones and running statistics, one failed on a7532801. In seed 2020007016,
+after the last step, a hospital settles, files its part and scores while servers and members fail. Each wait is too short
+to be reported, and the watchdog counts only applied steps as progress, so it reports `silence`. That is not mended. One
+more run on real processes had bfloat16 and BatchNorm, a snapshot, a paused, a wiped and a killed server, and a paused and
+a wiped hospital. It passed `verify` and `replay`.
+
 ## What groups gain
 
-`python -m benchmarks.networks resnet50 --side 32 --batch 4 --measure cluster --seconds 20 --set disks.history_mib=5390`,
-on 32 cores of an AMD EPYC (family 25, AVX2) with one disk for all nodes. The same commit ran with `SMALL_BYTES` raised
-and as it is, in turn. There was time for two runs of each, not three, and for none of 0.4.0.
+`python -m benchmarks.networks resnet50 --side 32 --batch 4 --measure cluster --seconds 20 --set disks.history_mib=5400`, and
+the same with `vit-b16`, on 32 quiet cores of an AMD EPYC (family 25, AVX2), with one virtual disk for all nodes.
 
-| | without groups | with groups |
-|---|---|---|
-| steps a second | 2.7, 1.1 | 13.0, 11.5 |
-| steps to a stored sum | 1 | 4.0, 2.8 |
-| MB on the loopback for a saved step | 340, 318 | 64, 76 |
-| MB that servers write for a saved step | 519, 511 | 83, 104 |
-| steps refused in the whole run | 216, 130 | 0, 16 |
-| longest gap | 29 s, 9.4 s | 2.2 s, 2.9 s |
-| seconds for a round | 11.5, 12.9 | 2.3, 2.6 |
-| median staleness | 59, 27 | 58, 65 |
+The first build, with 4 steps in flight, made 13.0 and 11.5 steps a second of ResNet-50, in groups of 4.0 and 2.8. A step cost 64
+and 76 MB on the loopback, and 83 and 104 MB of writes. The same commit without groups made 2.7 and 1.1, and refused 216 and
+130 steps, with gaps of up to 29 s.
 
-Without groups this machine's disk seems to be swamped: most steps are refused as `not-ready`, and their bytes are in the
-figures. By the table at the top, a run without refusals would move 209 MB and write 296 MB a step. Against those, groups
-cost 30% to 37% of the bytes and 28% to 35% of the writes. So a quarter is met against what was measured, and not against
-a run that goes well. Groups had 3 or 4 steps, not 12, presumably as eight hospitals have only 32 steps in flight.
-`run` chooses `in_flight` without knowing that steps now wait. Nineteen cores stay idle, and a round of about 30 steps
-takes 2.3 s, so rounds bind next.
+Then fe978d10 ran in turn with beadade7, with `--warm-rounds 1`. **That comparison is incomplete.** Our limits on each run's
+time, of 80 to 150 s with its start, cut all but one run short, and a leftover folder spoilt another. A run that was cut
+short has only the last line of progress that `run` printed. The check of 0.4.0 for room on the disk was switched off.
+
+| | steps saved | refused | steps a second |
+|---|---|---|---|
+| ResNet-50, 0.4.0, cut short | 66, 105 | 74, 110 | 2.4, 3.2 |
+| ResNet-50 with groups, the one whole run | 288 in the timed part | 69 | **12.1** |
+| ResNet-50 without groups, at most two stored at once, cut short | 75 | 46 | 2.8 |
+| the same without that limit, cut short | 23 | 16 | 1.6 |
+| ViT-B/16, 0.4.0, cut short | 8, 8 | 236, 196 | too few to tell |
+| ViT-B/16 with groups, cut short | 27, 29 | 189, 141 | 0.3, 0.4 |
+
+In the whole run, with 11 steps in flight, a group had 7.8 steps. A step cost 51 MB on the loopback and 79 MB of writes. By the
+table at the top, a run without groups or refusals would move 209 MB and write 296 MB. So that is 24% of the bytes and 27% of
+the writes. The median staleness was 146, which is the job's bound, and the longest gap was 5.2 s. The largest server took 6.0 GiB,
+where `run` estimates up to 20 GiB. The estimate counts the groups' buffers, but also more passes than such a server runs.
+
+Four times 0.4.0's speed is thus likely for ResNet-50, and not shown. More steps in flight made larger groups and staler steps,
+but no more steps a second. The servers wrote about 950 MB a second, and 18 cores were idle, so we believe that the disk binds.
+**ViT-B/16 is not usable with cheap passes on this disk,** with groups or without.
+
+### Why steps are refused as `not-ready`
+
+0.4.0 refuses as many steps, so homes are not the cause. A server is *ready* only while it hears from the ledger, and while its
+own log's writes take under `timing.silence_s`, which is 2 s. Otherwise it drops every step that it is storing. Here the log and all
+four ledger members share one disk with gigabytes of gradients, sums and checkpoints. So we infer that their syncs wait behind those
+writes. We have read this from the code, and have not timed the syncs. The limit on lone gradients that are stored at once did not
+end it, and neither did groups: 63 of the whole run's 69 refusals were `not-ready`. It can happen wherever a large trunk's blobs
+fill the disk that holds the log. The next thing to try is to pace the writes of all large blobs by how long the log's last sync took.
+
+## Accuracy
+
+`python -m benchmarks.finetuning pneumoniamnist.npz resnet --batch 4 --group-steps 4 --seeds 1 2 3 4 5`, and the same with
+`dino` and with `--group-steps 1`. With the usual batch this job has only 160 steps, and so would have no groups. With
+1,280 steps a server waits for four. The training is in one process, and has the groups' waits and their one weight, but not
+their order of additions. The median staleness rises from 9 to 12. The table has the hospitals' mean AUROC on the test split.
+
+| | seed 1 | 2 | 3 | 4 | 5 | mean |
+|---|---|---|---|---|---|---|
+| ResNet-18, lone steps | 0.970 | 0.953 | 0.955 | 0.971 | 0.968 | 0.963 |
+| ResNet-18, groups | 0.965 | 0.962 | 0.958 | 0.967 | 0.968 | 0.964 |
+| DINOv2, lone steps | 0.956 | 0.959 | 0.961 | 0.953 | 0.951 | 0.956 |
+| DINOv2, groups | 0.956 | 0.958 | 0.964 | 0.951 | 0.945 | 0.955 |
+
+The differences are smaller than those between seeds. This says nothing of a staleness of 146, as in the run above.
 
 ## What waits behind a stalled round
 
 A server stopped granting steps once `staleness_steps` of them were in no version, which is 144 gradients on each disk,
-or 46 GiB of ViT-B/16. It now also stops once the stored gradients and sums fill 4 GiB, or are enough for the largest
-round and the smallest if that is more: 71 by default. `disk_needs.py` counts the same. `run` states the size of a history
-that nothing bounds, and the key that would. `submit` does not yet, as it has not built the network in its own process.
-The ViT's default job still does not fit three servers on 70 GiB: 71 gradients are 22 GiB at each. For that, the bound
-must count on groups, or rounds must store their sums before they are full. The effect on speed has not been measured.
+or 46 GiB of ViT-B/16. A first bound left room for the largest round and the smallest, which is 71 gradients, and the open
+steps could add 32. Now no step starts, and nothing more is stored, once the saved gradients and sums fill 4 GiB of each disk,
+or number 1.25 rounds if that is more. We did not count on groups for this bound, as three small servers with long passes
+form none. Nor do rounds close early, which would change the training. Gradients that are stored, and whose hospitals then
+stall, come on top of the bound. The servers' reserve is for those.
+
+That was not enough for ViT-B/16, as the least history took 49 gradients' room. The rounds of a trunk of over 192 MiB take
+seconds, so its hospitals mirror within a few of them. Its least limit is now 32 rounds, of which the last 8 are never pruned.
+
+| In multiples of ViT-B/16's 340 MB, at each of three servers | 0.4.0 | now |
+|---|---|---|
+| history at its least limit | 49 | 30 |
+| gradients, and the last snapshot | 182 | 33 |
+| all nodes and one reserve on one disk, as `run` counts them | 238 GiB | 67.5 GiB |
+
+These are the sizes that `run` asks for. No whole ViT job has run on such a disk. Without `history_mib`, the history of
+4,800 steps alone is 76 GiB at each server, and `run`, `provision` and `submit` say so, with the least value of that key.
 
 ## A round is checked in another zone
 
@@ -147,17 +226,11 @@ That was the first check. [Fast rounds](fast-rounds.md) has the one that replace
 
 ## What is left
 
-- Run the whole suite. Of the planted bugs, all were caught with groups alone, and none has been tried with the two later
-  changes. The full seeds, the slow-node tests and most tests on real processes have not been run.
-- Raise the versions, if 0.5.0 has been released without groups: they are allowed from rules 4 on, in
-  `State._prepare_group` and `usual_members`, and `Store` and `CheckRound` change the wire.
-- Have someone else kill, pause and wipe servers in mid-group and mid-round, under load.
-- Let `operations/sizing.py` raise `in_flight` for a job with groups, and measure again, in turn with 0.4.0.
-- `operations/estimates.py` has not been checked against the memory that groups and checkers take.
+- End the refusals on a disk that is full of writes, and then measure both networks three times in turn with 0.4.0.
+- Measure accuracy at the staleness that the larger `in_flight` brings, and lower it again if that costs any.
+- Have someone who wrote none of this kill, pause and wipe servers in mid-group and mid-round, under load.
 - `tests/independent/` and `tests/promises/` do not know the two entries. Their jobs have the stand-in, which makes no
   groups. Whoever extends them should work from `spec/entries.md` alone.
-- No accuracy has been measured with groups.
-- Groups for the stand-in have not been timed. They could save its replicas' processor time on a busy machine.
-  `SMALL_BYTES` in `protocol/groups.py` is all that keeps them off.
+- Groups have not run on separate machines, or at 224 pixels.
 - A gradient is copied once, out of its pass's memory. A worker on a GPU would keep it there, and add there. The vote
   signs the gradient's digest, which such a worker must compute on the device.

@@ -6,7 +6,6 @@ where `MERGE` is the commit that keeps them. Each has a journal entry of its own
 | Work | Last commit | Its entry there | Why it waits |
 |---|---|---|---|
 | Payloads as pieces on a pool of lanes, joined with [tiles](tiles.md) and [the timetable](one-credit.md) | 0d68dc56, and 1e66023d for the forms that lost | `journal/lanes.md` | At 4.6 and 10 Gbit/s it makes 12% to 22% fewer steps than the stripes. An upload takes 55 to 59 ms at either speed, so the hospital limits it. |
-| Shared sums, a bound on waiting gradients, and a second zone's check of each round | 5c15f9bf | `journal/shared-sums.md` | ResNet-50 with cheap passes made 13.0 and 11.5 steps a second with groups, and 2.7 and 1.1 without. The whole suite has not run, and nobody has attacked it. |
 | `run` under `start` | 025bbeaf | `journal/one-supervisor.md` | A short job takes a quarter longer, and the source grows. |
 
 Until the lanes are merged, nothing streams. The passes offer tiles, but their callers take each payload whole, and the timetable knows no link's speed.
@@ -27,6 +26,5 @@ and its longest gap, of 38 s, say nothing of the product's speed.
 
 ## Leads
 
-- Without groups, `benchmarks.networks resnet50 --side 32 --batch 4` refused 130 to 216 steps as `not-ready`, and had gaps of up to 29 s. We have not run
-  beadade7 beside it, so homes may be the cause.
+- Large trunks [have steps refused as `not-ready`](shared-sums.md#why-steps-are-refused-as-not-ready) on a disk that is full of writes, as in 0.4.0.
 - `test_a_small_site_is_not_passed_over_where_each_server_holds_one_step` watches steps that are turned away, and none is any more.
