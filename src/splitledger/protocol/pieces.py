@@ -18,6 +18,6 @@ both ends are on one machine, or if one end lacks the compiled part of TLS.
 """
 
 MOST_LANES = 16
-LANE_BYTES = 1 << 19  # a pool has a lane for so much of a full batch. Less travels whole.
+LANE_BYTES = 1 << 16  # a pool has a lane for so much of a full batch. Less travels whole.
 BLOCK_BYTES = 1 << 14  # a piece is a run of blocks, so no peer can cut a payload finer
 KEEPALIVE = b"\0"
