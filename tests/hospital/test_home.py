@@ -25,8 +25,9 @@ def test_a_hospital_can_stop_just_as_it_turns_to_all_servers(turns: int) -> None
                 await asyncio.Future()
             raise LinkError("it is down")
 
-        servers = mock.Mock(home="trunk-0", known=["trunk-0"])
-        home = HomeServer(mock.Mock(follow=follow), servers, Signal(), Waits())
+        servers = mock.Mock(home="trunk-0", beside_home=lambda: ["trunk-0"])
+        boundary = mock.Mock(follow=follow, lanes=mock.Mock(queue_s=0.0))
+        home = HomeServer(boundary, servers, Signal(), Waits())
         asking = asyncio.create_task(home.news(Follow(0, 0, bytes(16))))
         await is_asked_again.wait()
         for _ in range(turns):

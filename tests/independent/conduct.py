@@ -53,6 +53,7 @@ class Report(NamedTuple):
     present: list[str]
     stopped: list[str]
     departures: list | None
+    echo: int
 
     @property
     def durable(self) -> int:
@@ -70,6 +71,7 @@ class Heartbeat(NamedTuple):
     plan: list
     pruned: int
     stragglers: list
+    number: int
 
 
 def _kind_of(der: bytes, hospital: str) -> str:

@@ -94,7 +94,6 @@ def test_a_coordinator_whose_thin_link_clears_now_and_then_is_replaced(monkeypat
         require_little_cost(alliance, [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="They come and go.")
 def test_two_servers_on_thin_links_cost_little_with_any_seed(monkeypatch) -> None:
     for seed in 4, 1, 2, 3:
         with (

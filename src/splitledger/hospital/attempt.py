@@ -35,7 +35,6 @@ _SERVERS_FAULT: tuple[Reason, ...] = (
 class Attempt(Work):
     lease_s: float  # until it has a grant, which may have been asked for with another
     granted_s: float = 0.0
-    server: str = ""  # that has granted it
     is_decided: bool = False
     # Steps queue for grants in order, so that none holds a lease while an earlier one has none.
     next_may_ask: asyncio.Event = field(default_factory=asyncio.Event)
@@ -95,7 +94,6 @@ class Attempts:
         attempt.next_may_ask.set()  # which takes effect only once this step is in the queue
         async with self._grants.taken(attempt.step.id.sequence, ready_after_s) as granted:
             attempt.granted_s, attempt.lease_s = granted.granted_s, granted.lease_s
-            attempt.server = granted.server
             try:
                 async with self._servers.while_of_use(granted.server):
                     await self._until_decided(attempt, own, activations, granted)

@@ -6,6 +6,7 @@ Each request is tried until it works. When the home fails, `servers.py` picks an
 import asyncio
 import contextlib
 import functools
+import itertools
 import math
 from collections.abc import AsyncGenerator, Awaitable, Callable
 from dataclasses import dataclass
@@ -111,23 +112,33 @@ class HomeServer:
             pass_on(news)
 
     async def _news_from_anywhere(self, follow: Follow, is_going_round: asyncio.Event) -> News:
-        """Each silent server costs seconds, so once news is late it asks them all at once.
+        """Asks one more server for each moment that news is late, and at last all of them.
 
-        It does so sooner if it is back at a server that has just failed it. The last news may have
-        come from a server that was cut off, and named only others that were cut off too.
+        A home on a thin link is seldom silent, and the word that it is slow waits in its own queue.
+        If this hospital's link is the thin one, the home was asked first, and so answers first.
+
+        It asks all at once if it is back at a server that has just failed it. The last news may
+        have come from a server that was cut off, and named only others that were cut off too.
         """
+        all_s = now_s() + NO_NEWS_S + timing().silence_s
+        first_s = now_s() + NO_NEWS_S + timing().silence_s / 4 + self._boundary.lanes.queue_s
 
-        async def ask(server: str) -> tuple[str, News]:
+        async def until(at_s: float) -> None:
+            with contextlib.suppress(TimeoutError):
+                # Not `wait_for`: in Python 3.11 it drops a cancellation that comes with the result.
+                async with asyncio.timeout_at(min(at_s, all_s)):
+                    await is_going_round.wait()
+
+        async def ask(place: int, server: str) -> tuple[str, News]:
+            await until(first_s + place * timing().silence_s / 4)
             while True:
                 with contextlib.suppress(LinkError):
                     return server, await self._follow(server, follow)
                 await asyncio.sleep(ANSWER_S)
 
-        with contextlib.suppress(TimeoutError):
-            # Not `wait_for`, which in Python 3.11 drops a cancellation that comes with the result.
-            async with asyncio.timeout(NO_NEWS_S + timing().silence_s):
-                await is_going_round.wait()
-        self._servers.home, news = await race(*map(ask, self._servers.known))
+        await until(first_s)
+        asks = itertools.starmap(ask, enumerate(self._servers.beside_home()))
+        self._servers.home, news = await race(*asks)
         return news
 
     async def _follow(

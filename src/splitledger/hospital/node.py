@@ -635,8 +635,6 @@ class Hospital:
     def _drop(self, refused: Refused) -> None:
         if attempt := self._close(refused.step, cancel=True):
             self._refusals.note_refused(refused)
-            if refused.reason == "not-ready" and attempt.server:
-                self._servers.note_unready(attempt.server)
             if refused.reason == "lease-expired":
                 self._gauge.note_overrun(attempt.lease_s)
                 self._places.note_overrun()

@@ -95,15 +95,6 @@ class Servers:
                 limit.reschedule(began_s + timing().silence_s)
                 del self._steps[limit]
 
-    def note_unready(self, server: str) -> None:
-        """The log shows that the server has given a step up, and its own word may come far later.
-
-        One that comes and goes is never missed for long enough to be named as unable. If the plan
-        has moved this hospital from there too, its other steps do not wait for that.
-        """
-        if server not in self.homes:
-            self.take_steps_from([server])
-
     def failed(self, server: str, why: object) -> None:
         if server in self._trusted():
             log.warning("avoids %s for a while: %s", server, why)
@@ -192,6 +183,13 @@ class Servers:
         """Returns the trusted server that comes so many after the home, in a ring."""
         servers = sorted(self._apart() or self._trusted()) or [self.home]
         return servers[(bisect.bisect_left(servers, self.home) + turn) % len(servers)]
+
+    def beside_home(self) -> list[str]:
+        """Returns all servers, in the order in which to ask them if the home's news is late."""
+        near = next((some for some in self._together if self.home in some), [self.home])
+        trusted, known = self._trusted(), self.known
+        at = known.index(self.home) if self.home in known else 0
+        return sorted(known[at:] + known[:at], key=lambda s: (s not in trusted, s in near))
 
     def _quick(self, servers: list[str]) -> list[str]:
         """Those that it has not lately left for a slow path, if there are any."""

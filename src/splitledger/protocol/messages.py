@@ -345,6 +345,7 @@ class Stragglers(msgspec.Struct, frozen=True, array_like=True):
     handovers: Number = 0  # by slow coordinators, since one was last quick
     doubts_s: dict[str, float] = {}  # for how long each of the others has seemed slow, if it has
     only_named: dict[str, Cause] = {}  # as the plan gives these less work by itself
+    late_s: dict[str, float] = {}  # how far the echoes of these have been behind: see `echoes.py`
 
 
 class Departures(msgspec.Struct, frozen=True, array_like=True):
@@ -373,6 +374,7 @@ class Report(Tagged, frozen=True):
     present: list[str] = []  # hospitals whose programs run, and
     stopped: list[str] = []  # those whose programs have just ended: see protocol/sightings.py
     departures: Departures | None = None  # along with `delays`. Its times count from the report.
+    echo: Number = 0  # the number of the last heartbeat that has come on this link
 
 
 class Heartbeat(Tagged, frozen=True):
@@ -388,6 +390,7 @@ class Heartbeat(Tagged, frozen=True):
     plan: Plan = Plan()
     pruned: Number = 0  # by `position`, for a server whose disk is too full to read so far
     stragglers: Stragglers = Stragglers()
+    number: Number = 0  # among this coordinator's heartbeats
 
 
 class PreVote(Tagged, frozen=True):

@@ -124,10 +124,13 @@ class Judge:
                 at = self._lags[lag.hospital]
                 at[server] = [*at.get(server, ())[-1:], (lag.for_s, now_s)]
 
-    def judge(self, servers: Collection[str], step_s: float, now_s: float) -> Stragglers:
+    def judge(
+        self, servers: Collection[str], step_s: float, now_s: float, late: Collection[str] = ()
+    ) -> Stragglers:
         """Returns the verdict for the next heartbeat. `servers` are those that could take steps.
 
-        `step_s` is how long a step usually takes, or 0 if none has been timed.
+        `step_s` is how long a step usually takes, or 0 if none has been timed. The echoes of `late`
+        servers have been held up (`echoes.py`).
         """
         # A pause of the coordinator's own is no time in which anybody was seen to be slow.
         for_s, self._judged_s = min(max(0.0, now_s - self._judged_s), 2 * HEARTBEAT_S), now_s
@@ -136,7 +139,7 @@ class Judge:
                 for_s / _STEP_MEMORY_S if self._step_s else 1
             )
         if self._step_s:
-            self._look(for_s, now_s)
+            self._look(for_s, now_s, late)
         for name, standing in self._standings.items():
             if standing.spared_s > SUSPECT_S and self._is_needed(name, now_s):
                 standing.cause, standing.spared_s, standing.pardon_s = None, 0.0, PARDON_S
@@ -170,7 +173,7 @@ class Judge:
         usual_s = statistics.median_low([*filter(None, told.values())] or [0.0])
         return [name for name, s in told.items() if is_far_slower(s, usual_s, LEAST_TRANSFER_S)]
 
-    def _look(self, for_s: float, now_s: float) -> None:
+    def _look(self, for_s: float, now_s: float, late: Collection[str]) -> None:
         fresh = {n: told for n, (told, at_s) in self._told.items() if now_s - at_s < DELAYS_FRESH_S}
         of_servers = {name: told for name, told in fresh.items() if role_of(name) == "trunk"}
         # A predecessor on a thin link may be known only from the others' transfers.
@@ -182,7 +185,9 @@ class Judge:
         if self._is_only_busy(of_servers, seen):
             seen.pop(self._coordinator, None)
         lost = silent if len(silent) <= len(of_servers) else {}  # or else the fault may be here
-        seen |= dict.fromkeys(self._slow_on_links(of_servers | silent, seen, lost), "link")
+        seen |= dict.fromkeys(
+            self._slow_on_links(of_servers | silent, seen, {*lost, *late}), "link"
+        )
         seen |= self._slow_in_themselves(of_members, "commits")
         patience_s = max(STRAGGLING_S, self._step_s)
         for name, standing in list(self._standings.items()):
@@ -257,7 +262,7 @@ class Judge:
             ends = {end for end, s in transfers_s.items() if is_far_slower(s, usual_s, least_s)}
             if 2 * len(ends) >= len(transfers_s):
                 slow_with[name] |= ends.difference(lost)
-            for end in ends:
+            for end in ends if name not in lost else ():
                 slow_with[end].add(name)
 
         def blame(name: str) -> tuple[bool, int]:

@@ -47,6 +47,7 @@ class Attachment:
 
     def __post_init__(self) -> None:
         self._election = 0
+        self._echo = 0  # the number of the last heartbeat
         self._link: object | None = None  # stands for the present conversation
         self._in_touch_until_s = self._led_s = -math.inf
         self.beat_s = self.fit_s = -math.inf  # when the last heartbeat came, and the last fit one
@@ -122,7 +123,7 @@ class Attachment:
             raise DeclinedError("fenced")
         if election != self._election:
             log.info("is coordinated by %s, since election %d", coordinator, election)
-        self._election, self._link = election, (link := object())
+        self._election, self._link, self._echo = election, (link := object()), 0
         ration = Ration(_REPORTS_OF_A_STEP * FEW_STEPS)
         try:
             while self._link is link:
@@ -137,7 +138,7 @@ class Attachment:
                     self._lose_touch_soon()
 
     def take(self, coordinator: str, message: Heartbeat) -> None:
-        self.beat_s = now_s()
+        self.beat_s, self._echo = now_s(), message.number
         if now_s() >= self._in_touch_until_s:
             self._has_compared, self._to_read = False, None
         self._compare_logs(coordinator, message)
@@ -193,4 +194,5 @@ class Attachment:
             departures=departures.shifted(-now_s()) if departures else None,
             work=self._work() if are_delays_due else None,
             delays=self._delays() if are_delays_due else None,
+            echo=self._echo,
         )

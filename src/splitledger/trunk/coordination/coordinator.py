@@ -16,9 +16,12 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
+from msgspec.structs import replace
+
 from splitledger.concurrency import Signal, now_s, race
 from splitledger.config.job import MEMBERS
-from splitledger.config.timing import GRACE_S, HEARTBEAT_S, SUSPECT_S, timing
+from splitledger.config.timing import GRACE_S, HEARTBEAT_S, timing
+from splitledger.protocol.echoes import Echoes
 from splitledger.protocol.entries import Preside, Seal
 from splitledger.protocol.messages import Attach, Delays, Heartbeat, Plan, Report, Stragglers
 from splitledger.protocol.planner import Planner
@@ -53,7 +56,7 @@ class Coordinator:
 
     def __post_init__(self) -> None:
         self._state = state = self._archive.state
-        self._election, self._elected_s = state.elections, now_s()
+        self._election = state.elections
         self._judge = Judge(self._name, self._stragglers)
         self._planner = Planner(
             self._plan, self._has_long_passes, self._in_flight_of, self._growing_s
@@ -61,7 +64,9 @@ class Coordinator:
         self._posts: dict[str, Callable[[Heartbeat], None]] = {}
         self._heard: dict[str, Report] = {}  # the last from each live server
         self._silences: collections.Counter[str] = collections.Counter()  # in looks
-        self._late_s: dict[str, float] = {}  # when a report came after its server was given up
+        # The last coordinator may have been replaced for a thin link, which has cleared since.
+        late = dict.fromkeys([*self._stragglers.late_s, self._predecessor])
+        self._echoes = Echoes(self._name, [name for name in late if name not in ("", self._name)])
         self._commits = Commits(self._archive, self._reader, self._busy_share)
         self._reported = Signal()
 
@@ -111,14 +116,13 @@ class Coordinator:
             try:
                 async with self._network.dial(server) as channel:
                     await channel.send(Attach(self._election, self._archive.generation.number))
-                    self._posts[server] = channel.post
-                    self._hear(server, await channel.receive(Report))
+                    self._posts[server], attached = channel.post, self._echoes.beats
                     while report := await channel.receive(Report):
-                        if server not in self._heard:
-                            self._late_s[server] = now_s()
+                        self._echoes.note(server, max(attached, report.echo))
                         self._hear(server, report)
             except LinkError as error:
                 self._posts.pop(server, None)
+                self._echoes.forget(server)
                 self._lose(server, str(error))
             await asyncio.sleep(HEARTBEAT_S)
 
@@ -190,33 +194,27 @@ class Coordinator:
 
     def _is_fit(self) -> bool:
         commits = self._commits.unanswered_s < timing().failover_s
-        is_quick = self._name not in self._stragglers.causes and not self._hears_late()
+        is_quick = self._name not in self._stragglers.causes and not self._echoes.blame_own_link
         return self._reader.ready and commits and is_quick and self._closes_rounds()
-
-    def _hears_late(self) -> bool:
-        """Whether reports from several zones have been held up, which points to its own link.
-
-        It has few steps of its own, so that link may clear often enough for it to stay in office.
-        """
-        lately = (name for name, at_s in self._late_s.items() if now_s() - at_s < SUSPECT_S)
-        unexplained = [name for name in lately if name not in self._stragglers.causes]
-        return self._state.roster.machines.count_zones(unexplained) > 1
 
     def _able(self) -> list[str]:
         live = filter(self._heard.__contains__, self._state.roster.at("serving"))
         return [name for name in live if self._heard[name].health.ready]
 
     def _make_a_plan(self) -> None:
-        quick = [name for name in self._able() if name not in self._stragglers.causes]
-        # The last coordinator may have been replaced for being slow, which takes a while to show.
-        if self._predecessor != self._name and now_s() < self._elected_s + SUSPECT_S / 2:
-            quick = [name for name in quick if name != self._predecessor] or quick
+        if self._echoes.are_held_up:  # it would make itself everybody's home
+            return
+        able = [name for name in self._able() if name not in self._stragglers.causes]
+        quick = [name for name in able if name not in self._stragglers.late_s] or able
         thin = [name for name, cause in self._stragglers.only_named.items() if cause == "edge"]
         self._plan = self._planner.make(self._state, quick, thin, now_s())
 
     def _find_stragglers(self) -> None:
         before, step_s = self._stragglers.causes, self._plan.step_s * self._planner.is_timed
-        self._stragglers = self._judge.judge(self._able(), step_s, now_s())
+        verdict = self._judge.judge(able := self._able(), step_s, now_s(), self._stragglers.late_s)
+        able = [name for name in able if name not in verdict.causes]
+        late_s = self._echoes.beat(able, self._state.roster.machines, verdict.step_s)
+        self._stragglers = replace(verdict, late_s=late_s)
         for name, cause in self._stragglers.causes.items():
             if name not in before:
                 log.warning("%s is slow, and is spared work, because %s", name, SYMPTOMS[cause])
@@ -238,4 +236,5 @@ class Coordinator:
             plan=self._plan,
             pruned=state.pruned,
             stragglers=self._stragglers,
+            number=self._echoes.beats,
         )

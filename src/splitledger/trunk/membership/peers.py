@@ -6,7 +6,8 @@ comes, the last one stands. It is only ever advice on whom to ask first.
 The *ring* is the servers in the roster's order, with the first following the last. A server
 that is not ready, or has lately been slow, is *suspected*: it still counts, but is asked last. So
 is a *straggler*, which the coordinator has found slow (`protocol/stragglers.py`). That also takes
-no steps, is in no team, and is no hospital's home.
+no steps, is in no team, and is no hospital's home. The same holds for a server that is *late*
+(`protocol/echoes.py`).
 
 A closed job's log can name no new server, and retire none. So `serve` says which servers there are.
 Those that the log does not name are *spares*. They come last in the ring, and so hold replicas only
@@ -72,7 +73,8 @@ class Peers:
         self._network.learn(heartbeat.addresses)  # for a server that has yet to read of them
         ready = [server for server, health in self._healths.items() if health.ready]
         self.stragglers = heartbeat.stragglers
-        self.ready = [each for each in ready if not (self.is_draining(each) or self.is_slow(each))]
+        slow = self.stragglers.causes.keys() | self.stragglers.late_s.keys()
+        self.ready = [each for each in ready if not (self.is_draining(each) or each in slow)]
         missed = {*self._roster.places, *self._hosts} - self._healths.keys()
         self._missed_since_s = {name: self._missed_since_s.get(name, now_s()) for name in missed}
 
@@ -187,16 +189,15 @@ class Peers:
         return self._missed_since_s.get(server, math.inf) if is_fresh else math.inf
 
     def unable(self) -> list[str]:
-        """Returns the stragglers, and the servers that two heartbeats in a row have missed.
+        """Returns the stragglers, the very late, and those that two heartbeats in a row missed.
 
-        Their keepalives may still reach a hospital, which would then wait for them. One on a thin
-        link is heard again now and then, so it may never be missed for longer.
+        Their keepalives may still reach a hospital, which would then wait for them.
         """
-        slow = list(filter(self._roster.counts, self.stragglers.causes))
-        since_s, missed = now_s() - HEARTBEAT_S, sorted(self._missed_since_s)
-        return slow + [
-            s for s in missed if self.missed_since_s(s) < since_s and self._roster.counts(s)
-        ]
+        late = [s for s, late_s in self.stragglers.late_s.items() if late_s > timing().failover_s]
+        since_s = now_s() - HEARTBEAT_S
+        missed = [s for s in sorted(self._missed_since_s) if self.missed_since_s(s) < since_s]
+        unable = dict.fromkeys([*self.stragglers.causes, *late, *missed])
+        return list(filter(self._roster.counts, unable))
 
     def lately_slow(self) -> dict[str, Cause]:
         """Returns the slow nodes, unless the last heartbeat is too old to be repeated to people."""
@@ -204,7 +205,9 @@ class Peers:
         return self.stragglers.only_named | self.stragglers.causes if is_fresh else {}
 
     def is_slow(self, server: str) -> bool:
-        return server in self.stragglers.causes
+        """A server that is only late itself goes on serving, as a hospital may reach no other."""
+        is_late = server in self.stragglers.late_s and server != self.name
+        return is_late or server in self.stragglers.causes
 
     def is_suspected(self, server: str) -> bool:
         is_unready = server in self._healths and not self._healths[server].ready

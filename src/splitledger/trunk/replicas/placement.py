@@ -297,12 +297,15 @@ class Replicas:
     async def _store_on(self, server: str, request: Store, data: Buffer) -> bool:
         if server == self._peers.name:
             return await self._store_here(lambda: self._blobs.write(request.blob, data))
+        way = self._peers.detours.get(server)
         try:
             with self.timed(server, len(data)):
                 async with self._network.dial(server) as channel:
                     await chunks.send_chunks(channel, request, data)
                     await channel.receive(Done)
         except LinkError as error:
+            if self._peers.detours.get(server) not in (None, way):  # which has ended this try
+                return await self._store_on(server, request, data)
             self._peers.suspect(server, f"it has not stored a replica ({error})")
             return False
         return True
