@@ -26,7 +26,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.hospital }} is out of touch, or has steps left and saves none."}
       - alert: HospitalOutsideHours  # it is no fault, and needs nobody
-        expr: splitledger_hospital_back_timestamp_seconds
+        expr: splitledger_hospital_back_timestamp_seconds > 0
         labels: {severity: info}
         annotations: {summary: "{{ $labels.hospital }} is outside its hours until {{ $value | humanizeTimestamp }}."}
       - alert: HospitalOftenRefused
@@ -78,7 +78,7 @@ groups:
           changes(splitledger_site_saved_steps[5m]) == 0
           and splitledger_site_saved_steps < splitledger_site_job_steps
           and splitledger_site_paused == 0
-          unless splitledger_site_back_timestamp_seconds
+          unless splitledger_site_back_timestamp_seconds > 0
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.hospital }} saves no steps. See its `waiting` file."}

@@ -42,10 +42,7 @@ def of_the_site(name: str, run: str, trust: Trust, waits: Waits, is_done: bool) 
 def add_progress(
     metrics: Metrics, saved: int, total: int, is_paused: bool, back_s: int = 0
 ) -> None:
-    if back_s:
-        metrics.gauge(
-            "back_timestamp_seconds", "When its hours begin, if it is outside them", back_s
-        )
+    metrics.gauge("back_timestamp_seconds", "When its hours begin, or 0 within them", back_s)
     metrics.gauge("job_steps", "This hospital's steps in the job", total)
     metrics.gauge("saved_steps", "Saved steps applied to the weights", saved)
     metrics.gauge("paused", "1 if the operator has paused the run", is_paused)

@@ -69,9 +69,8 @@ def _hospitals(overview: Overview, metrics: Metrics) -> None:
         for purpose, size in (each.sent_bytes or {}).items():
             words = "What the hospital has sent, if its egress record is on this machine"
             metrics.counter("hospital_sent_bytes", words, size, hospital=name, purpose=purpose)
-        if each.back_at:
-            words = "When the hospital's hours begin, if it is outside them"
-            metrics.gauge("hospital_back_timestamp_seconds", words, each.back_at, hospital=name)
+        words = "When the hospital's hours begin, or 0 within them"
+        metrics.gauge("hospital_back_timestamp_seconds", words, each.back_at or 0, hospital=name)
         if each.saved_at is not None:
             words = "When the hospital's last saved step was seen"
             metrics.gauge("hospital_saved_timestamp_seconds", words, each.saved_at, hospital=name)
