@@ -272,7 +272,7 @@ def test_a_live_replay_starts_from_no_snapshot_that_is_newer_than_what_it_has_re
     early = replace(forger.hospital_state(SITE), heard=1)
     disk = {SITE: HospitalDisk(checkpoint=early)}
     source = Source(forger.folder, forger.log, Findings(), disk, [SITE], feed=mock.Mock())
-    assert [own for _, own in _starts(source, set(), Progress())] == [None, early]
+    assert [own for _, own in _starts(source, set(), {}, Progress())] == [None, early]
 
 
 def round_of(saved: Saved, rounds: list[Closed]) -> int:

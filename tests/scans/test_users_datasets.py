@@ -34,7 +34,7 @@ from splitledger.data.repeatable import require_repeatable
 from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError
 from splitledger.learning.hospital import HeldOut
-from splitledger.results.evaluation.site import Evaluated
+from splitledger.results.evaluation.site import Predicted
 from splitledger.results.predict import in_dataset, write_mask
 from tests.clusters import splitledger, write_job
 from tests.installation.served import NETWORK, OWN_NETWORK
@@ -394,5 +394,5 @@ def test_a_finding_that_is_called_group_leaves_the_patients_groups() -> None:
         findings=["group"], **{"network.task": Findings(), "untrained.columns": set()}
     )
     who, held_out = mock.Mock(group=7), HeldOut(np.float32([[0.5]]), np.float32([[1]]), 0)
-    [row] = Evaluated(model, "val", [who], held_out, mock.Mock()).predictions()
+    [row] = Predicted("a", model, "a", None, "val", [who], held_out).predictions()
     assert (row["group"], row["predicted_group"]) == (7, 0.5)

@@ -112,7 +112,7 @@ def weigh_payloads(patch: pytest.MonkeyPatch, alliance: Alliance, is_ranked: boo
     patch.setattr(Granted, "announced", announcing)
     patch.setattr(Wires, "delay_s", delay_s)
     patch.setattr(End, "receive_payload", receiving)
-    patch.setattr(choosing, "SLOW_STEPS", choosing.SLOW_STRIPED_STEPS)  # as with real payloads
+    patch.setattr(choosing, "SLOW_STEPS", choosing.SLOW_LANE_STEPS)  # as with real payloads
     patch.setattr("tests.simulation.network._BULK_BYTES", 1 << 30)
 
 
