@@ -176,10 +176,10 @@ def test_a_hospital_whose_bottom_turns_slow_stops_asking_too_early(monkeypatch) 
 
 def test_no_early_grant_makes_a_step_staler_than_the_job_allows(monkeypatch) -> None:
     """Such a job trains just as plain PyTorch does, however slow its rounds are."""
-    total, propose, staleness = Sums.total, LogReader.propose, []
+    total, propose, staleness = Sums.total, LogReader.propose, {}
 
     async def slowly(sums, steps, side):
-        staleness.extend(step.staleness for step in steps)
+        staleness.update({step.index: step.staleness for step in steps})  # checkers add them too
         await asyncio.sleep(0.7 * (len(staleness) % 5 == 0))
         return await total(sums, steps, side)
 
@@ -191,4 +191,4 @@ def test_no_early_grant_makes_a_step_staler_than_the_job_allows(monkeypatch) -> 
     monkeypatch.setattr(LogReader, "propose", late)
     with far_away(monkeypatch, in_flight=1, round_steps=1, staleness_steps=0) as alliance:
         alliance.world.run(lambda: alliance.world.now_s > 40)
-    assert len(staleness) > 20 and not any(staleness)
+    assert len(staleness) > 20 and not any(staleness.values())

@@ -11,8 +11,9 @@ from splitledger.protocol.entries import Saved
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import Health, Heartbeat
 from splitledger.protocol.roster import Place, Roster
+from splitledger.protocol.rounds import by_first_of_shard
 from splitledger.protocol.steps import Blob, digest
-from splitledger.trunk.aggregation.sides import sides_of
+from splitledger.trunk.aggregation.sides import held_by_each, sides_of
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas.placement import Replicas
 from tests.protocol.scripts import prepare, step
@@ -42,11 +43,17 @@ async def test_no_server_writes_or_sums_much_more_than_another(lone: Lone, hosts
 
     steps = [Saved(replace(prepare(step(0)), shard=each), 0, 1.0, 0.0) for each in shards]
     appliers = ["trunk-1", *peers.successors("trunk-1")[:2]]
-    sides = sides_of(steps, appliers, lambda _: True, machines, turn=0)
-    helpers = [each for side in sides.values() for each in side]
-    assert len({*helpers, *appliers}) == len(helpers) + 3
-    assert all(len(side) <= teams for side in sides.values())
-    if len(hosts) % 3 == 0:
+    for turn in range(6):
+        sides = sides_of(steps, appliers, lambda _: True, machines, turn)
+        helpers = [each for side in sides.values() for each in side]
+        assert len({*helpers, *appliers}) == len(helpers) + 3
+        assert all(len(side) <= teams for side in sides.values())
+        summed = collections.Counter[str]()
         for applier, side in sides.items():
-            assert all({applier, *side} & {*shard} for shard in shards)
-            assert len(hosts) == 3 or machines.count_zones([applier, *side]) == 1
+            for share in by_first_of_shard(steps):
+                summed[max([applier, *side], key=held_by_each(share).__getitem__)] += len(share)
+            if len(hosts) % 3 == 0:
+                assert all({applier, *side} & {*shard} for shard in shards)
+                assert len(hosts) == 3 or machines.count_zones([applier, *side]) == 1
+        usual = summed.total() / len(hosts)
+        assert summed["trunk-1"] <= usual and max(summed.values()) <= 2 * usual
