@@ -329,6 +329,8 @@ FORGERIES = [
     ("numbers", lambda e: say_in(e, "Ask", 4, 3601)),
     ("numbers", lambda e: say_in(e, "Ask", 1, [1, 693_147])),
     ("numbers", lambda e: say_in(e, "Ask", 1, [693_147, 0])),
+    ("numbers", lambda e: say_in(e, "Ask", 6, 9)),
+    ("numbers", lambda e: say_in(e, "Ask", 7, 9)),
     ("boundary", lambda e: say_in(e, "Activations", 3, 9)),
     ("boundary", lambda e: say_in(e, "Activations", 1, 4)),
     ("boundary", call_the_cut_sparse),

@@ -10,6 +10,8 @@ from typing import NamedTuple
 
 from tests.independent.evidence import Evidence, Life, keyed
 
+_PURPOSES = ["settling"], ["scoring"], ["rebuilding"]  # all that a line may have before its seal
+
 
 class Departure(NamedTuple):
     peer: str
@@ -49,7 +51,9 @@ def _ends(record: bytes) -> dict[Departure, list[int]]:
     ends, size = defaultdict(list), 0
     for line in record.splitlines(keepends=True):
         size += len(line)
-        _, peer, kind, step, length, content, *_ = line.decode().split()
+        _, peer, kind, step, length, content, *purpose, _ = line.decode().split()
+        is_a_pass = step == "-" and kind in ("Activations", "ActivationsPart", "FeatureGradient")
+        assert not purpose or (is_a_pass and purpose in _PURPOSES), line
         ends[Departure(peer, kind, int(length), content, step)].append(size)
     return ends
 
