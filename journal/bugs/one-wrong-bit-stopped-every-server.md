@@ -12,6 +12,9 @@ any step that gave another result.
 gives up when two agree. A snapshot's version is served from the snapshot. A coordinator that cannot make a snapshot's trunk leaves that snapshot incomplete, and goes on.
 A hospital whose step differs names the server that computed the step, and blames a study only if its fingerprint shows a change. Without a fingerprint, it says that it cannot tell.
 
+A coordinator still stopped for one wrong bit while it made a logged round again, as it does after a skipped round of a large trunk. The test showed this
+once it also ran with two checkers. A server now begins again from the checkpoint, and only a second difference stops a coordinator.
+
 **What remains.** A wrong bit in a round no longer counts, as [each round is made in two zones](../fast-rounds.md). One in a pass is still saved, and a
 hospital that has no mirror cannot rebuild past that step.
 

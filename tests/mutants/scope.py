@@ -69,7 +69,11 @@ SCOPES = {
         only=("_until_offered", "_checkable", "served_at", "_make_served", "_unless_pruned"),
     ),
     "trunk/aggregation/states.py": Scope(
-        SERVER, only=("at", "_latest_at", "_nearest_at_hand", "_nearest", "_remake", "_checked")
+        SERVER,
+        only=(
+            *("at", "_latest_at", "_bring_latest_to", "_nearest_at_hand", "_nearest"),
+            *("_remake", "_checked"),
+        ),
     ),
     "trunk/log/archive.py": Scope(SERVER),
     "trunk/log/feeds.py": Scope(SERVER),

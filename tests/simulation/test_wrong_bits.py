@@ -80,11 +80,21 @@ def test_a_hospital_rebuilds_past_one_server_that_miscomputes(faulty: str) -> No
         assert not said and alliance.oracle.replay.sites[hospital.name].cursor[0] == 2
 
 
+def as_if_large(monkeypatch: pytest.MonkeyPatch) -> None:
+    """There are then two checkers, and each changes its state in place."""
+    monkeypatch.setattr(states_module, "STANDBY_BYTES", 1)
+    monkeypatch.setattr(states_module, "SMALL_BYTES", 1)
+
+
 @pytest.mark.parametrize("lasts", [False, True], ids=["once", "always"])
 @pytest.mark.parametrize("where", ["weights", "optimiser"])
-@pytest.mark.parametrize("faulty", ["trunk-0", "trunk-1"], ids=["coordinator", "checker"])
+@pytest.mark.parametrize(
+    ("faulty", "is_large"),
+    [("trunk-0", False), ("trunk-1", False), *((f"trunk-{n}", True) for n in range(3))],
+    ids=["coordinator", "checker", "coordinator of two", "first checker", "second checker"],
+)
 def test_no_round_that_one_server_miscomputes_enters_the_log(
-    faulty: str, where: str, lasts: bool
+    monkeypatch, faulty: str, is_large: bool, where: str, lasts: bool
 ) -> None:
     """The oracle ends the run if one does, or if a later one is built on a wrong state."""
     sound, struck = States._round, []
@@ -103,6 +113,8 @@ def test_no_round_that_one_server_miscomputes_enters_the_log(
         is_due = lasts and machine.name == faulty and isinstance(cause, OtherBitsError)
         return "faulty server stopped" if is_due else None
 
+    if is_large:
+        as_if_large(monkeypatch)
     with (
         trained() as (alliance, _, _),
         mock.patch.object(States, "_round", wrong),
@@ -113,12 +125,6 @@ def test_no_round_that_one_server_miscomputes_enters_the_log(
         before = len(versions)
         run_for(alliance, 0.5)
         assert struck and len(versions) > before
-
-
-def as_if_large(monkeypatch: pytest.MonkeyPatch) -> None:
-    """There are then two checkers, and each changes its state in place."""
-    monkeypatch.setattr(states_module, "STANDBY_BYTES", 1)
-    monkeypatch.setattr(states_module, "SMALL_BYTES", 1)
 
 
 @pytest.mark.parametrize("is_large", [False, True], ids=["one checker", "two"])

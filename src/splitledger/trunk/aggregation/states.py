@@ -257,6 +257,15 @@ class States:
                     self.remember(number, copy)
 
     async def _latest_at(self, version: int, fetch: Fetch) -> None:
+        """One wrong bit need not come again, so only a second difference is raised."""
+        try:
+            await self._bring_latest_to(version, fetch)
+        except OtherBitsError as error:
+            log.error("begins again from the checkpoint. %s", error)
+            self.forget()
+            await self._bring_latest_to(version, fetch)
+
+    async def _bring_latest_to(self, version: int, fetch: Fetch) -> None:
         start = max(self._latest, default=-1)
         if not max(checkpoint_of(version), self._nearest_at_hand(version)) <= start <= version:
             self._latest = {}
