@@ -694,3 +694,52 @@ We read the changes to existing tests, and did not run those tests. None eases a
 
 Each known issue has a test that is expected to fail, or is marked with †. Two of them name a second case for which we found no such test: a memory budget under 128 MiB,
 and a stopped majority after the coordinator's machine has failed.
+
+## Pieces, groups and checked rounds, with seeds 5101 to 5109
+
+A model that wrote none of that code read it, and played the scenarios below on eight shared cores of an AMD EPYC (Zen 5, AVX-512), at loads of
+40 to 110. **No saved step was lost, and no weight was wrong. L12 broke twice, for two reasons, and both are fixed.** The other scenarios were not played.
+
+| Source | Seed | Scenario | Saved steps | Verdict |
+|---|---|---|---|---|
+| a642c487 | 5101 | `faults` | 1,807 | Nothing broke. |
+| a642c487 | 5101 | `long-link` | 6,318 | **L12 broke. L4 broke by time,** as the waits for lanes had left so many steps to rebuild. |
+| a642c487 | 5102 | `torn` | 2,591 | **L12 broke.** |
+| a642c487 | 5102 | `groups` | 1,905 | Nothing broke. 979 steps were saved in 378 groups, and one group was void. |
+| shortly before 29995eb4, with the fix c1aa609d | 5102, 5103, 5104 | `torn`, `refusals`, `torn-tiles` | 526, 842, 480 | Nothing broke. |
+| 5861262c | 5101, 5107, 5108 | `long-link`, `groups`, `shared` | 662, 2,548, 1,796 | Nothing broke. 1,780 steps were saved in 615 groups. |
+| 5861262c | 5105 | `standby`, `stall-two-steps`, `stall-one-step` | 300, 1,842, 448 | Nothing broke, with the gaps timed. |
+| 5861262c | 5106 | `torn-tiles`, changed to a sparse cut | 324 | R1 held. B1 and A52 flagged the sizes, as the judge expects a dense cut. The excess was just the bitmaps. |
+| 5edd1c5c | 5109 | `long-link`, `torn` | 1,318, 791 | Nothing broke. |
+| 5edd1c5c | 5102 | `torn`, with the studies of its first play | 1,532 | Nothing broke. |
+
+`torn`, `torn-tiles` and `groups` are new. The first `groups` asked for too much disk and did not start, so it and `torn` got fewer studies. The last row repeats
+the play that had failed with its own studies. One `long-link` was ended without a verdict, once its kernel's counters had shown the cause below.
+
+### What was wrong
+
+| Fault | How we knew | Fix |
+|---|---|---|
+| A dial that failed beside open lanes was taken for a proxy's limit. So a server's crash or pause halved its lanes for ten minutes, and a few left none. | In `torn`, every hospital said that it opens fewer connections. | c1aa609d |
+| A hospital sends nothing on the lanes that it listens to, so that pool outlived a server's loss of power. Each later step there was refused, which kept the pool in use. | By reading, and then in the simulator. No real run showed it, as the first fault also replaced the pools. | c1aa609d |
+| A pool kept to one lane for as long as that had room. One lane carried 1 GB, and three others 6 MB together. | `long-link` | 29995eb4 |
+| The tap of tests/independent overrode methods that 24994a1d had removed, and saw no large payload. Its command also failed on an import. | By reading, and by running it. | ae9e90f0 |
+
+A rebooted server may still refuse the steps that first name an idle pool of its earlier life. A server keeps up to four dead pools of a hospital that has lost power.
+
+tests/independent now reads groups by spec/entries.md, and adds up their sums itself. Its schedule `groups` was clean twice, with 32 and 53 of 144 steps in groups.
+It runs on loopback, so its taps never see a pool. Neither checker met more than one void group, which leaves those to the simulator.
+
+`tests.fuzzing.pieces` ran 5,600 cases under AddressSanitizer and UBSan with the seeds 11 to 13, and found nothing. 600 of them were on the lanes that take turns.
+It caught four faults that we planted in `pieces.h`. It missed one of those, a piece that lands in a later payload, until it gave payloads up in mid-piece more often.
+
+### The tests that were replaced
+
+| Test or row | Verdict |
+|---|---|
+| `test_pieces.py`, for `test_stripes.py` | It has the same faults, as often. It checks what is cleared to leave, where the old test checked what left, and `test_pools.py` and the fuzzer close that gap. It now also demands that parts were sent. |
+| The oracle's check of an upload | **It was less strict,** as it looked only at a tag and for one marker. It checks all bytes again. |
+| A stripe that is lost without a word | **It was less strict:** no piece was lost, and the limit had grown by a second. One test now cuts a lane in mid-payload, and another holds the limit. A torn lane may cost all of its hospital's steps in flight, where a stripe cost one. |
+| L12 and B12 | As strict. B12 allows several lines, and still lets no byte leave before its own. |
+| Two tests of `hospital/link.py` | Their subjects are gone: no payload has a probe of its own, and no hospital reports a cycle. |
+| `test_equivalence`, with float64 | The bound is the same 1%, and none of our kernels touches that reference. With Adam we are 0.27% from it, and oneDNN 1.04%. The comparison of bits now has our norms on both sides, so this test holds those only to the 1%. |
