@@ -86,6 +86,7 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [What privacy leaves open](what-privacy-leaves-open.md) | four caveats stay | scores on randomised labels; a sealed node file |
 | [Detours](detours.md) | a member carries a connection round a cut link, if training would otherwise stop | electing another coordinator; gradients in the ledger |
 | [Slow nodes](slow-nodes.md) | one comparison of the chores that all peers do | a node that judges itself |
+| [Echoes](echoes.md) | reports echo heartbeats, and a hospital asks a second server for late news | judging a link by silence |
 | [Rooms and workspaces](rooms-and-workspaces.md) | a late pass holds only its activations | holding its graph too |
 | [One log](one-log.md) | one ledger for all jobs, no retirement for absence, and sealed models | a queue without a vote; inferring absence; rebuilding chains |
 | [Testing every state of a job](job-states.md) | a search of the queue's states, with the real decisions | `serve` in the simulator; more rows on real processes |

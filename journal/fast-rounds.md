@@ -133,8 +133,8 @@ additions stays too, so the log and stored jobs are as they were. The owners' th
 - **A doubted checker never got to check its helpers,** as the other checker closed the round first and the gradients were freed. The coordinator now waits for it once.
 - **We took the largest matrices for the slowest.** The three of 512 × 4,608 take 0.11 s each. The cost grows with the cube of the shorter side.
 - **Thin links.** With other messages in a round, two simulated scenes of thin links had gaps of 6.5 s and 5.3 s, where 5 s are allowed. No round was in either gap, and
-  the commit before failed the first scene with five seeds of ten. Both scenes pass with two mends (e7760593). Other seeds still fail:
-  see [the open bug](bugs/servers-on-thin-links-came-and-went.md).
+  the commit before failed the first scene with five seeds of ten. Both scenes pass with two mends (e7760593). Other seeds still failed:
+  see [the bug](bugs/servers-on-thin-links-came-and-went.md).
 
 ## What is left
 

@@ -27,4 +27,3 @@ and its longest gap, of 38 s, say nothing of the product's speed.
 ## Leads
 
 - Large trunks [have steps refused as `not-ready`](shared-sums.md#why-steps-are-refused-as-not-ready) on a disk that is full of writes, as in 0.4.0.
-- `test_a_small_site_is_not_passed_over_where_each_server_holds_one_step` watches steps that are turned away, and none is any more.

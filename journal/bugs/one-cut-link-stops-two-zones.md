@@ -14,7 +14,9 @@ If another server lost that link, it kept taking steps, and each was refused.
 coordinator's link about 2.5 s after the first cut. But these hospitals had gaps of up to 4.3 s between the cuts too. After a cut they found healthy
 servers silent for `silence_s`, and dialled anew, presumably because their own links were crowded. With links of 2 Mbit/s, the four cuts cost 2, 3, 3 and 1 s.
 We tried giving the hospital's feed the longer patience that a step has on a thin link. The gaps were then 5, 5, 5 and 6 s, so we did not keep that.
-In the simulator, such hospitals have gaps of 3.5 to 4.7 s without a cut, and 4.8 to 6 s with one. That case of `tests/simulation/test_thin_servers.py` is expected to fail.
+In the simulator, such hospitals have gaps of 3.5 to 4.7 s without a cut, and 4.8 to 6 s with one.
+A new detour also ended the writes of replicas that were under way, and their steps were refused. Those now go on by the detour. With 12 seeds, that lowered the
+mean gap from 4.9 to 4.6 s and the longest from 6.1 to 5.6 s. Four seeds are still over 5 s, but not the one that `tests/simulation/test_thin_servers.py` plays.
 
 **Test.** `test_any_one_cut_link_costs_little` in `tests/simulation/test_cut_links.py`, and `tests/contracts/test_tunnels.py`.
 

@@ -72,6 +72,7 @@ class Heartbeat(NamedTuple):
     pruned: int
     stragglers: list
     number: int
+    is_doubtful: bool
 
 
 def _kind_of(der: bytes, hospital: str) -> str:

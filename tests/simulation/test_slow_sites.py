@@ -193,25 +193,21 @@ def test_a_small_site_is_not_passed_over_where_each_server_holds_one_step(monkey
     """It was sent to the slow site's server, was turned away, and then waited a whole turn more."""
     sizes = tuple(32_000 * (1 + number % 9) for number in range(12))
     job = Job(studies=sizes, trunk_servers=4, in_flight=8)
-    slow, ask, turned_away_s, lost_s = job.hospitals[8], Exchange.ask, {}, [0.0]
+    slow, ask, turned_away_s, lost_s = job.hospitals[8], Exchange.ask, {}, []
 
     async def asking(exchange: Exchange, request: Ask) -> Redirect | None:
         site = asyncio.get_running_loop().name
-        try:
-            redirect = await ask(exchange, request)
-        except DeclinedError as declined:
-            if declined.reason == "no-room" and site != slow:
-                turned_away_s.setdefault(asyncio.current_task(), now_s())
-            raise
-        if not redirect and asyncio.current_task() in turned_away_s and alliance.world.now_s > 10:
-            lost_s.append(now_s() - turned_away_s[asyncio.current_task()])
+        if (redirect := await ask(exchange, request)) and site != slow:
+            turned_away_s.setdefault(site, now_s())
+        elif site in turned_away_s:
+            lost_s.append(now_s() - turned_away_s.pop(site))
         return redirect
 
     monkeypatch.setattr(Exchange, "ask", asking)
     with slowed(monkeypatch, job, 1, "upload", lambda site, _: 2.2 * (site == slow)) as alliance:
         alliance.world.run(lambda: alliance.world.now_s > 60)
-    print(f"{len(turned_away_s)} steps were turned away, and lost up to {max(lost_s):.1f} s")
-    assert max(lost_s) < 2
+    assert lost_s, "no site was turned away, so this scene tests nothing"
+    assert max(lost_s + [alliance.world.now_s - at_s for at_s in turned_away_s.values()]) < 2
 
 
 def test_sites_that_are_all_as_slow_are_not_kept_to_half_of_the_memory(monkeypatch) -> None:

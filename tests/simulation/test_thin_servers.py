@@ -6,6 +6,7 @@ network does at 1 Mbit/s, and all that cross the thin link in one direction shar
 
 import asyncio
 import collections
+import itertools
 from collections.abc import Collection
 
 import pytest
@@ -30,6 +31,7 @@ CUT_S, WEIGHTS_S = 0.26, 1.06  # for 32 KiB of activations, and 130 KiB of a gra
 THIN = "trunk-1"  # which does not coordinate
 THIN_FROM_S, THIN_UNTIL_S = 2.0, 32.0
 _TICK_S = 0.02
+ONCE_WORST = {("05", 0), ("05", 5), ("04", 2), ("15", 0), ("14", 2), ("12", 0)}  # servers and seed
 
 
 def test_a_server_on_a_thin_link_costs_no_more_than_one_that_stalls(monkeypatch) -> None:
@@ -102,6 +104,20 @@ def test_two_servers_on_thin_links_cost_little_with_any_seed(monkeypatch) -> Non
         ):
             make_thin(patch, ["trunk-2", "trunk-3"], alliance.world.now_s + 5)
             require_little_cost(alliance, [])
+
+
+@pytest.mark.parametrize(
+    ("thin", "seed"),
+    [
+        pytest.param(thin, seed, marks=() if (thin, seed) in ONCE_WORST else pytest.mark.drill)
+        for thin in map("".join, itertools.combinations("012345", 2))
+        for seed in range(20)
+    ],
+)
+def test_any_two_servers_on_thin_links_cost_little(monkeypatch, thin: str, seed: int) -> None:
+    with training("aabbcc", seed=seed, studies=(320_000,) * 3) as alliance:
+        make_thin(monkeypatch, [f"trunk-{number}" for number in thin], alliance.world.now_s + 5)
+        require_little_cost(alliance, [])
 
 
 def test_a_cut_between_two_zones_costs_little_at_hospitals_on_thin_links(monkeypatch) -> None:

@@ -121,7 +121,8 @@ class HomeServer:
         have come from a server that was cut off, and named only others that were cut off too.
         """
         all_s = now_s() + NO_NEWS_S + timing().silence_s
-        first_s = now_s() + NO_NEWS_S + timing().silence_s / 4 + self._boundary.lanes.queue_s
+        moment_s, queue_s = timing().silence_s / 4, self._boundary.lanes.queue_s
+        first_s = now_s() + NO_NEWS_S + moment_s + queue_s
 
         async def until(at_s: float) -> None:
             with contextlib.suppress(TimeoutError):
@@ -130,7 +131,7 @@ class HomeServer:
                     await is_going_round.wait()
 
         async def ask(place: int, server: str) -> tuple[str, News]:
-            await until(first_s + place * timing().silence_s / 4)
+            await until(first_s + place * moment_s)
             while True:
                 with contextlib.suppress(LinkError):
                     return server, await self._follow(server, follow)
@@ -138,6 +139,8 @@ class HomeServer:
 
         await until(first_s)
         asks = itertools.starmap(ask, enumerate(self._servers.beside_home()))
+        if queue_s < moment_s / 2 and not is_going_round.is_set():
+            self._servers.leave_late_home()  # even if that answers first, as its news may be old
         self._servers.home, news = await race(*asks)
         return news
 

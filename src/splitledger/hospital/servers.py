@@ -92,7 +92,9 @@ class Servers:
         """Such a step could take its whole lease, and all later steps would wait for it."""
         for limit, (server, began_s) in list(self._steps.items()):
             if server in unable:  # which may be only a little slow, and so gets a little time
-                limit.reschedule(began_s + timing().silence_s)
+                # Less, if this hospital has been waiting since before the step began.
+                since_s = min(began_s, max(self._voted_s, began_s - timing().silence_s / 2))
+                limit.reschedule(since_s + timing().silence_s)
                 del self._steps[limit]
 
     def failed(self, server: str, why: object) -> None:
@@ -136,6 +138,10 @@ class Servers:
     def leave_home(self) -> None:
         """Though it has not failed."""
         self.home = self._any()
+
+    def leave_late_home(self) -> None:
+        if (other := self.beside_home()[0]) in self._trusted():
+            self.home = other
 
     def vacate(self, server: str, were_slow: tuple[bool, bool], has_lanes: bool = False) -> None:
         """Leaves slow servers one by one, and never the last, as the link itself may be slow."""

@@ -391,6 +391,7 @@ class Heartbeat(Tagged, frozen=True):
     pruned: Number = 0  # by `position`, for a server whose disk is too full to read so far
     stragglers: Stragglers = Stragglers()
     number: Number = 0  # among this coordinator's heartbeats
+    is_doubtful: bool = False  # in what it says of the servers, as its own link may be thin
 
 
 class PreVote(Tagged, frozen=True):

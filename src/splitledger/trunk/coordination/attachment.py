@@ -148,7 +148,8 @@ class Attachment:
             self._in_touch_until_s = now_s() + timing().out_of_touch_s
             self._led_s = now_s() if message.is_fit else -math.inf
             self.fit_s = max(self.fit_s, self._led_s)
-            self._peers.note(coordinator, message)
+            if not message.is_doubtful:  # or hospitals would be sent away from healthy servers
+                self._peers.note(coordinator, message)
             self._attendance.learn(message.absences)
             self._advise_the_ledger(message.position, message.stragglers.causes)
 

@@ -237,4 +237,5 @@ class Coordinator:
             pruned=state.pruned,
             stragglers=self._stragglers,
             number=self._echoes.beats,
+            is_doubtful=self._echoes.are_held_up or self._echoes.blame_own_link,
         )

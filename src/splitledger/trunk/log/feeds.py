@@ -61,8 +61,11 @@ class Feeds:
         def has_news() -> bool:
             return lengths[hospital] > follow.heard or (was_settling and state.finished)
 
+        unable = {*self._peers.unable()}
         while not await archive.until(has_news, KEEPALIVE_S):
-            if now_s() > held_until_s or not self._is_in_touch():
+            # The hospital's steps may be waiting at a server that has just turned out to be unable.
+            is_urgent = not unable.issuperset(self._peers.unable())
+            if now_s() > held_until_s or is_urgent or not self._is_in_touch():
                 break
         await self._require_same_log(hospital, follow)
         if items := archive.feed(hospital, follow.heard, _NEWS_ITEMS):
