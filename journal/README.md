@@ -69,7 +69,7 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [Three round trips](early-grants.md) | an ask that names no step, and news that stays | submitting a step early |
 | [Stalls and cold lanes](stalls.md) | gentle probes, and lanes that are kept warm | stripes on thin links |
 | [Lossy and wavering paths](wavering-paths.md) | stripes on lossy links, and staying with warm lanes | unequal stripes |
-| [Pieces on a pool of lanes](lanes.md) | pieces on any free lane, paced by what TCP has acknowledged | a window in place of a pace; one thread for making and sending |
+| [Pieces on a pool of lanes](lanes.md) | small pieces, moved in C to any lane with room, and paced by what TCP has acknowledged | volleys that the kernel spaces; a window in place of a pace; keeping to one lane |
 | [The whole job on separate machines](whole-job-apart.md) | whole epochs on 60 machines | the largest hospital alone |
 | [Handing work to threads](hand-overs.md) | one future for each call | `ThreadPoolExecutor` |
 | [A newer OpenSSL](openssl.md) | conda-forge's, in the virtual environment | requiring a newer system |

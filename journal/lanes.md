@@ -4,70 +4,106 @@
 it had been computed, and each stripe was a conversation with a thread of its own. The hospital paced both directions, so a server's downloads
 crowded each other. Passes that score or rebuild had one connection.
 
-**The design.** A hospital and a server have one pool of up to 16 lanes in each direction. A payload is cut into pieces, which take any free lane.
+**The design.** A hospital and a server have one pool of up to 16 lanes in each direction. A payload is cut into pieces of half a millisecond of the
+path's time. Each piece goes to the next lane whose windows take it at once, so nothing waits in the kernel and no lane falls behind.
 
 | part | where |
 |---|---|
-| pieces, and which of them a payload may take | `protocol/pieces.py` |
-| finding a path's or a link's speed, and sharing it by rank | `protocol/speeds.py`, `transport/link.py` |
-| one blocking call for each payload at each end | `transport/{pools,outgoing,incoming}.py`, with `read_each` and `write_each` in `session.c` |
+| what a piece is | `protocol/pieces.py` |
+| the two loops that move pieces, without Python's lock | `transport/pieces.h` |
+| one thread for each pool, for as long as it has payloads | `transport/{pools,outgoing,incoming}.py` |
+| finding a path's or a link's speed, and sharing the link by rank | `protocol/speeds.py`, `transport/link.py` |
 | opening, naming and closing pools | `hospital/lanes.py`, `trunk/passes/lanes.py` |
-| the egress record's lines for parts | `Outlet.send_in_pieces` in `hospital/boundary.py` |
+| making, hashing and recording the activations in three parts | `Unfinished` and `Outlet.send_in_pieces` in `hospital/boundary.py` |
 
-Payloads within one machine, and those below 1 MiB, still travel whole in their pass's own conversation.
+Payloads within one machine, and those below 128 KiB, travel whole in their pass's own conversation.
 
-## Where it stands
+## What it gains
 
-**No target is met. On fast paths it makes 12% to 22% fewer steps than the stripes that it is to replace, so it is not ready.** It is quicker only where packets are lost. The first two forms were slower still. The present
-form sends *volleys*: one call in C writes a piece on each of a few lanes, and the kernel spaces them.
+`python -m benchmarks.links --round-trip-ms 20 --seconds 6` ran beadade7 and 4989333b in turn, on a quiet AMD EPYC without AVX-512 (Zen 3), with CUBIC.
+Two scenes ran at once, on 16 cores each. The figures are the largest hospital's, in ms.
 
-These are from a quiet AMD EPYC without AVX-512, with CUBIC and 20 ms. The stripes (c37a928f) and the volleys ran side by side on 16 threads each. **Each is one run of 10 s.**
-
-| | steps/s: stripes | volleys | p50 and p99, ms: stripes | volleys | target for p50 |
+| | p50: 0.4.0 | now | target | p99: 0.4.0 | now |
 |---|---|---|---|---|---|
-| 4.6 Gbit/s | 15.9 | 14.1 | 246, 323 | 282, 362 | 170 |
-| the same with 2 ms of queue | 14.6 | 12.6 | 268, 374 | 310, 559 | |
-| 4.6 Gbit/s beside two neighbours | 13.0, and they 6.3 | 11.4, and they 5.0 | 304, 382 | 348, 465 | 200 |
-| 10 Gbit/s | 19.2 | 15.1 | 205, 248 | 264, 339 | 140 |
+| 4.6 Gbit/s | 248, 248, 249 | 221, 217, 213 | 170 | 285, 303, 292 | 264, 252, 247 |
+| beside two neighbours | 293, 300, 303 | 262, 261, 256 | 200 | 350, 372, 474 | 468, 372, 340 |
+| 10 Gbit/s | 222, 222, 229 | 202, 191, 198 | 140 | 262, 304, 276 | 257, 285, 260 |
+| 4.6 Gbit/s with 2 ms of queue | 256, 263, 294 | 231, 225, 239 | no slower | 344, 308, 333 | 337, 405, 286 |
 
-| mean ms at 4.6 and at 10 Gbit/s | stripes | volleys |
+**So a step is 12% to 13% shorter, and the three targets are missed.** The neighbours made 6.5 to 6.7 steps a second, against 5.3 to 5.5. [Separate machines](whole-job-apart.md#homes-and-pools-against-release-04-in-turn) show no shorter epoch.
+
+**What binds.** The wire no longer does. By themselves (`python -m benchmarks.pools`, on a shared Zen 5) the pools deliver a payload in 41 ms at 4.6 Gbit/s and in 25 ms at 10 Gbit/s,
+where the wire and half a round trip take 40 and 24. The floor of a step at 4.6 Gbit/s is 121 ms, and these are the rest:
+
+| mean ms until | now | floor | what is in between |
+|---|---|---|---|
+| the grant is taken | 7 | 0 | the bottom's start, its first part, and the history's sync |
+| the head's gradient has left | 85 | 50 | two syncs of the egress record, the last of the upload, the trunk's upper layers and the head |
+| the download has come | 71 | 50 | the trunk's upper layers, before its first layer's gradient can leave |
+| the vote has left | 8 | 0 | the rest of the bottom, and a sync |
+| the news has come | 42 | 20 | two commits and the log's sync |
+| the step is applied | 5 | 0 | |
+
+No item takes over about 7 ms. At 10 Gbit/s on that processor, one thread needs about 20 ms to decrypt a payload and the wire 14, so TLS binds too. With four steps in flight, the hospital's small
+pieces of PyTorch also wait for each other's hold on Python's lock: the head took 2.2 ms alone, and 6 to 17 ms beside other steps.
+
+## From volleys to pieces in C
+
+The third form sent *volleys* (e85866d0): Python chose a piece for each of a few lanes, one call in C wrote them, and the kernel spaced them. It made 12% to 22% fewer steps than the stripes. We had
+guessed at TLS on one thread. A trace of each call's time on the clock, on the processor and in the run queue showed other causes:
+
+- Each return to Python cost a busy hospital's thread 0.33 ms. Making and hashing 32 tiles took 8 to 10 ms of processor time, and 18 to 33 ms on the clock.
+- A volley's last lane often lacked room in its window, and the payload then waited a whole round trip for it.
+
+| one run each, at 4.6 Gbit/s on 8 cores of a busy Zen 5 | steps a second | p50, ms |
 |---|---|---|
-| until the grant is taken | 18, 17 | 11, 9 |
-| until the kernel has the upload | 32, 18 | **59, 55** |
-| until the head's gradient has left | 52, 45 | 63, 57 |
-| until the download has come | 93, 71 | 87, 85 |
-| the rest | 56, 55 | 66, 58 |
+| stripes | 18.5 | 215 |
+| volleys | 12.9 to 16.7 | 234 to 312 |
+| pieces in C, and three parts in place of 32 tiles (24994a1d) | 19.7 | 198 |
 
-**What binds.** The upload takes about as long at either speed, so it is the hospital that limits it and not the wire. It is a chain of making in 32 tiles, up to three syncs of
-the egress record by way of the event loop, and TLS on one thread, where the stripes have eight. We have not measured which link of that chain costs most.
-The download does not gain from the faster link either, which points to the one thread.
+The two changes were not timed apart. The second alone took the making from 20 ms on the clock to 7.
 
-These runs had 4 cores of a very busy machine, on which the same code varies by a fifth. Each figure is one run.
+## Credits and memory on a long path
 
-| steps a second | stripes | volleys on all 16 lanes | on 8 | on 4 | on as few as their windows allow |
-|---|---|---|---|---|---|
-| 4.6 Gbit/s, 20 ms, short of cores | 10.4, 11.0 | 8.0 | | | 9.8, 11.3 |
-| 1 Gbit/s, 20 ms | 5.4 | 5.9 | 6.3 | 6.9 | 6.1 |
-| 1 Gbit/s, 80 ms | 4.9 | 2.8 | | | 4.4 |
-| 1 Gbit/s, 20 ms, 0.1% loss | | 1.8 | | | 1.9 |
+With two neighbours, the first run of the new pools made 9.1 steps a second at the largest hospital, against 14.0 with 0.4.0. Its steps waited 162 ms for their grants.
+The simulator had not shown that, as its servers have ample memory.
 
-The kernel wakes each millisecond for each lane that it paces, so more lanes mean smaller bursts and more of them. At 1 Gbit/s, a run's time in
-interrupts was 4.5 s with 16 lanes, 3.4 s with 8 and 2.0 s with 4. Hence the last column.
+| change, one run each on a busy machine | ms until the grant | the largest's steps a second |
+|---|---|---|
+| none | 172 | 8.3 |
+| a step that is mostly on its way takes part of a credit | 173 | 7.5 |
+| two such steps share a workspace, also towards a site's half of the memory (67ed3ca5) | 12 | 11.4 |
+| and the speeds below | 10 | 14.5 |
 
-### What comes next
+So our first guess, the credits, was not what bound. With 512 MiB a server has room for five whole passes of the stand-in, and a site beside another for two. A far pass needs its workspace for a third
+of its time. The five credits would have bound next, so we kept both changes. A site still never holds over half of the memory.
 
-1. Find what the upload waits for. The hook in dce2647c has the switches: `nostream()` makes the activations before the grant, with one line in the egress record,
-   and `sys.setswitchinterval(0.0005)` tests Python's lock. Neither has been run. Then time it against the stripes on a quiet machine, three times in turn: `python -m benchmarks.links --mbit-s 4600 --round-trip-ms 20 splitledger splitledger:COMMIT`,
-   and with `--queue-ms 2`, `--neighbours 2` and `--loss-percent 0.1`. Thin links have been measured only in the first form, and BBR not at all.
-2. Two tests of `tests/simulation/test_thin_servers.py` fail: the cut between two zones, and thin links at `23`. They have whole payloads. Seeds 0 to 4 gave
-   gaps of 3.5 to 5.4 s and 3.4 to 8.0 s, where 5 are allowed. Without this change they gave 4.6 to 5.3 s and 3.4 to 6.2 s.
-3. At 80 ms the slow start of new lanes still overflows a queue of 20 ms, and CUBIC needs seconds to recover. A first pace could come from the handshakes, or from another path.
-4. One thread encrypts a payload in 10 to 14 ms on this processor, which is all that 10 Gbit/s allow. Share a volley between two to four threads inside `write_each` and `read_each`. This is the likeliest gain.
-5. No measurement shows what sharing a server's link by rank gains, or whether `link_bytes_s`, which now spaces the grants, is right.
-6. The independent audit runs within one machine, and so sees no pieces. `tests/faults/test_pieces.py` holds them to the egress record. `make promises` has not been run.
-7. `crowding.py`, `threads.py` and `tuning.py` remain, and the source has grown by about 1,100 lines where it was to shrink.
+## Finding the speed
 
-## What failed
+`python -m benchmarks.pools` gave these, one run each on a shared Zen 5. *Shared* is `--apart-ms 50 250 250`, which fills 85% of the link. The figures are the first hospital's median ms for a payload.
+
+| | alone, with 2 ms of queue | shared | shared, with 2 ms of queue |
+|---|---|---|---|
+| as the volleys had it | 58 | 55 | 741 |
+| a first pace from TCP's windows, and short rests that grow | 58 | 65 | 254 |
+| one look at all paths, and the link to blame only if they add up to one | | 43 to 44 | 347 to 691 |
+| a margin after each overflow, and less lead (30cd78cc) | 54 | 48 | 107, 275 |
+| the lanes take turns (29995eb4) | 47 | 42, 67 | 310 |
+
+- A path used to take a queue that others had built for its own, and then sat at 300 Mbit/s for seconds.
+- **Several senders behind 2 ms of queue, with CUBIC, still lose.** They carry 21 to 27 of the 28 payloads that are due in a second. Each overflow costs CUBIC's windows seconds, and the emulated wire
+  drops packets whenever it is late itself. With BBR the same scene gave 43 ms and all 28.
+- Keeping to one lane until its window is full (30cd78cc) was to build larger windows. It built windows ten times too large. On separate machines the head's round trip then took 120 to 150 ms, against 60 to 80.
+- With packets of 60 kB, pieces were a packet and a runt. A piece now has at least four packets.
+- Alone, the pools carried 7.2 payloads a second at 1 Gbit/s and 80 ms, which is all of it. With 0.1% loss they carried 2.6 at 1 Gbit/s and 20 ms, 0.70 at 100 Mbit/s and 40 ms, and 0.18 at 25 Mbit/s and 80 ms.
+  Plain TCP had carried 2.2, 0.70 and 0.18.
+
+## The thin epoch
+
+A narrow cut's payload is just under 1 MiB, and so travelled whole. Each pass's connection was idle for long enough to start slowly again. With a lane for each 64 KiB (4989333b), `links --mbit-s 100 --cut-kib 32` made 6.8 steps a second
+against 5.7 on cores that the test suite shared, and 9.7 on cores of its own. The target needs 9.4. Each is one run.
+
+## The earlier forms
 
 All figures are from `python -m benchmarks.links` with CUBIC, packets of 1,500 bytes and 20 ms of queue, on an AMD EPYC without AVX-512.
 **Each is one run.** In this section four runs shared a machine, with 8 of its 32 threads each.
@@ -90,7 +126,7 @@ The first form chose a lane, booked the link and wrote one piece of 256 or 512 K
 - **One thread for making and sending.** The bottom and the digest took 18 ms of that thread, TLS 15 and Python 8, where the wire needs 30. The second
   form makes on a thread of its own.
 - **Python's lock.** Writing a payload took 12 ms of processor time, and 27 to 41 ms on the clock. We put that down to the lock, which each piece gave
-  up and had to get back. The hospital's update, which only competes for it, took 17 ms and not 6. Hence the volleys.
+  up and had to get back. The hospital's update, which only competes for it, took 17 ms and not 6. Hence the volleys, below.
 - **Lanes within one machine.** With one lane and pieces of 2 MiB, 40 hospitals and 16 servers made 126 steps a second at 216 CPU ms each, against 142 at 196
   with whole payloads. That job is short of processors, so hiding work behind the wire gains it nothing. Payloads there stay whole.
 
@@ -122,8 +158,17 @@ These showed in a print of each round's pace beside what arrived, on a busy mach
 ## The rules
 
 - If one lane fails, its whole pool is closed, as nobody knows which pieces were lost. That costs the steps of that hospital which are on it.
-- A payload that is given up in the middle of a piece closes its pool too. Filling the piece up could complete a payload with false bytes.
+- A piece is encrypted whole, so a payload can be given up between any two pieces, and its pool goes on.
 - No block of a payload may come twice, or a peer could change bytes after they were checked.
-- Lanes take nothing of a server's budget. A lane holds up to 256 KiB while the kernel refuses its piece, and no further volley is begun meanwhile. So a pool can hold 4 MiB that no budget counts.
+- Lanes take nothing of a server's budget. A lane holds up to 256 KiB while the kernel refuses its piece, so a pool can hold 4 MiB that no budget counts.
+- The thread that receives also computes with what has come, but for only half of its time.
 - A server takes its link to be as fast inward as outward, since it can only measure what it sends.
+- A node without the compiled part of TLS has no pools, so that their logic is written once.
 - Behind a proxy, TCP's counters are those of the way to the proxy. A hospital's uploads are then hardly paced. We did not measure that.
+
+## What is left
+
+- The step's code is longer than it was. `crowding.py` remains for proxies, and `Way` in `hospital/lanes.py` for payloads that travel whole.
+- A step still makes many hand-overs: its bytes have one thread at each end, but its arithmetic and its records have others.
+- Two threads for each pool would take TLS off the path at 10 Gbit/s.
+- A rebooted server may refuse the first steps that name an idle pool, and keeps up to four dead pools of a hospital.

@@ -47,6 +47,7 @@ server's speed need not be measured well: only a server at which steps take over
 | A server's share of the staleness is rounded up, and counts what the log shows. | The median staleness was 38 steps where the job bears 32. | Rounded down, less the server's own steps that have voted and are not in the log: 30. |
 | The site that has waited most spacings goes first. | With three sites at one credit, sizes of 4 to 1 got turns of 2.6 to 1, as the large site cannot wait less than a step. | What counts is how long it will have waited if it is passed over. |
 | A slow server loses its hospitals at once. | Two healthy servers lost theirs because a straggler held their replicas. Nobody then sent to the straggler, and it was never found. | Only after 1.5 s. |
+| A site that is new at a server has waited there for ever. | Twelve laggards that changed servers together all passed a quick site: gaps of 2.1 to 5.5 s over 12 seeds, where about 3.1 s are allowed. | It has waited a little longer than the last site that was served: 1.8 to 2.8 s. |
 | A site's grants are as far apart as its link needs. | On a link of 3 s for an upload, leases ran while steps waited for it. | No grant behind 2 s of a site's own uploads. |
 
 These were only thought through:
@@ -62,8 +63,7 @@ These were only thought through:
 
 `python -m tests.simulation.links` plays a twentieth of the main job in the simulator: 40 hospitals, 16 servers, links of 4.6 Gbit/s and 20 ms. The payloads alone
 would take 12.1 s on the 15 servers that run steps. Each row is one seed. The model loses no packet, which flatters senders that crowd one another, and it is told its
-links' speed. **The product is not told yet:** `TrunkServer._upload_s` returns 0 until the transport measures a server's link, and the transport does not yet
-use `Claim.rank`. So the product is the row "homes alone".
+links' speed. The product [measures that speed](lanes.md#finding-the-speed).
 
 | rules | the job, and as a multiple of its bytes' time | the largest hospital's step | longest gap | steps that changed server |
 |---|---|---|---|---|
@@ -129,8 +129,7 @@ The figures for "before" are from [earlier](fewer-rules.md) [entries](scheduler.
 
 - **A hundred sites that turn slow together.** `test_nor_do_a_hundred_with_any_seed` failed under `make drills`. A slow pass keeps its credit twice as long as a quick one, and the slow sites' half
   keeps most rooms for 8 s. Mending either alone left 3.8 and 4.3 s. The timetable now mends both while four or more sites have just turned late, and passes all ten cases.
-- **The server's link.** `_upload_s` is 0, and nothing reads `Claim.rank`, until the transport measures that link. Measure them on real links before keeping them: the simulator shows no gain.
-  If there is none there either, delete both.
+- **The server's link** is now measured, and the timetable uses it: see [the lanes](lanes.md#finding-the-speed).
 - **The longer gap on one machine** is [mended in part](#the-longer-gap), and has not been measured again on a quiet machine.
 - **A server that fails every 30 s** was played only with the faults of the first two rows above: 57.8 s for bytes of 36.2 s, with no calm run to compare. Run
   `--share 0.15` with and without `--failing-s 30`.

@@ -5,10 +5,7 @@ where `MERGE` is the commit that keeps them. Each has a journal entry of its own
 
 | Work | Last commit | Its entry there | Why it waits |
 |---|---|---|---|
-| Payloads as pieces on a pool of lanes, joined with [tiles](tiles.md) and [the timetable](one-credit.md) | 0d68dc56, and 1e66023d for the forms that lost | `journal/lanes.md` | At 4.6 and 10 Gbit/s it makes 12% to 22% fewer steps than the stripes. An upload takes 55 to 59 ms at either speed, so the hospital limits it. |
 | `run` under `start` | 025bbeaf | `journal/one-supervisor.md` | A short job takes a quarter longer, and the source grows. |
-
-Until the lanes are merged, nothing streams. The passes offer tiles, but their callers take each payload whole, and the timetable knows no link's speed.
 
 ## The main job so far
 
@@ -18,6 +15,14 @@ Until the lanes are merged, nothing streams. The passes offer tiles, but their c
 |---|---|---|
 | beadade7 | 57.0, 94.2 and 123.6 | 1.6 s |
 | c37a928f, with homes, tiles and paced commits | 105.6, 105.0 and 126.1 | 2.3 s |
+
+4989333b has the pools, groups, checked rounds, compiled norms and a leaner event loop too. On a Zen 3 it made 126.5, 126.9 and 110.1 steps a second, in turn with beadade7's 116.9, 120.0 and 124.7. Its last run had a busy host.
+A step took 200 to 211 CPU ms against 200 to 206. So the job is about 4% quicker, all of that at its start, where the target is 50%. On one machine payloads travel whole, and these are the step's CPU ms:
+
+| | TLS and sockets | arithmetic | event loops | replicas' and rounds' threads | etcd and the rest |
+|---|---|---|---|---|---|
+| beadade7 | 72 | 64 | 41 | 10 | 13 |
+| 4989333b | 72 | 62 | 41 | 14 | 11 |
 
 The whole main job ran once with nine faults and a snapshot, on 69781061, which has the fixes of the known faults but no homes. A server, the ledger's leader and the coordinator were killed.
 A server, a hospital and a member were wiped. A hospital was paused, a server was cut off, and another was rolled back. The job saved 100,000 steps and refused 221,

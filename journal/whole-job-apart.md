@@ -115,3 +115,38 @@ The first pair with no limit made us expect a third more. The mean gain is 5% on
 **The question for separate machines** is whether [homes](one-credit.md) and [pools of lanes](lanes.md) bring a job near the time of its bytes, and what binds if they do not.
 One machine can give one server a link of its own, but not four servers and ten hospitals, whose emulated wires and TLS need more than its 32 cores.
 The smallest cluster that has replicas, a coordinator and packed homes is a quarter of the main job's: four servers, four members and ten hospitals.
+
+The 18 virtual Zen 5 machines had 8 cores at each server, 4 at the four largest hospitals and 2 elsewhere, with CUBIC, packets of 60 kB and a round trip of 20 ms. Their traffic goes through tunnels, one thread on each machine.
+With all hospitals sending, plain TCP carried 62 steps a second, and the servers' shares were 8, 16, 18 and 20. The largest hospital alone got 10.3 and 9.7. So that hospital's own link binds, and
+**0.4.0 already makes about two thirds of what it allows. Twice that speed cannot be had on these machines.**
+
+These ran for 38 to 50 s, of which the last 18 to 30 s count. The hosts' noise moved single hospitals by a third.
+
+| code | steps a second in all | at the two largest |
+|---|---|---|
+| 0.4.0, three runs | 39.7, 38.9, 35.7 | 5.8 and 7.2, 6.8 and 6.9, 8.0 and 4.1 |
+| 30cd78cc, which keeps to a lane until its window is full | 35.7 | 4.9 and 6.0 |
+| the same with a speed that never falls | 36.9 | 5.6 and 6.2 |
+| the same with no pace | 36.4 | 6.0 and 5.7 |
+| no pace, and the lanes take turns | 39.0 | 6.6 and 6.9 |
+| **the lanes take turns, with pieces of four packets** (about 29995eb4) | **47.5** | 6.1 and 7.2 |
+| the same with a speed that never falls, and no limit on the link | 37.9 | 6.7 and 5.8 |
+| the same with a speed that never falls, on 4 lanes | 46.3 | 7.9 and 5.8 |
+
+Then beadade7 and about 29995eb4 took turns at a whole job of 3,364 steps, whose bytes alone need 72 s at the largest hospital. A run was ended after 142 s, of which its start took about 7.
+
+| | 0.4.0 | now |
+|---|---|---|
+| seconds from the first submission to the job's end | 114, 130, over 136 | 122, over 136, 125 |
+| seconds in which most of the seven smallest hospitals had all their steps | 88, 83, 94 | 72, 73, 74 |
+| the longest gap at those seven, s | 1.8, 1.7, 2.1 | 2.2, 1.9, 3.2 |
+| steps refused at those seven | 0, 0, 0 | 0, 0, 6 |
+
+**The servers carry a fifth more, but the epoch is no shorter: 1.7 times its bytes, where the target is 1.25.** In the first new run the two largest hospitals made 7.1 steps a second, and so needed 99 s for their steps.
+Settling and scoring took about 22 s more. We gave the machines back before we had seen that the three largest hospitals' files were too large to fetch, so their other figures are lost. No run had faults, and none was verified.
+
+What to try next:
+
+1. The small hospitals keep the pace of the *median* quick site, and finish a quarter sooner than the largest. Until then they crowd it. Let them keep the largest's pace, up to `ALIKE` times the median's.
+2. A server spaces its uploads only while it knows its link's speed, and a hospital's two directions share its tunnel. Neither is in the timetable's model.
+3. The end is a sixth of so short a job, but would be 3% of the whole.
