@@ -26,12 +26,11 @@ import psutil
 from splitledger.cluster.links import Links
 from splitledger.cluster.machine import HOST, allow_many_sockets
 from splitledger.cluster.preparation import write_node_files
-from splitledger.concurrency import Waits, now_s
+from splitledger.concurrency import Waits, WakefulLoop, now_s
 from splitledger.config.files import write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import USUAL_BATCH_SIZE, Job
 from splitledger.config.policy import Policy
-from splitledger.event_loop import WakefulLoop
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.history_file import HistoryWriter
 from splitledger.hospital.metrics import MetricsFiles

@@ -3,7 +3,7 @@
 **The problem.** On one machine a step of the main job took about 130 CPU ms, and the event loops took 38 of them. We wanted 25 ms off a step, and an idle
 node under 1% of a core.
 
-**We gained about 3 ms, so both aims are missed.** The loops have no hot spot. What did go is [most of a job's start](ends-of-a-job.md#hospitals-start-as-forks).
+**We found about 3 ms, and did not keep them, so both aims are missed.** The loops have no hot spot. What did go is [most of a job's start](ends-of-a-job.md#hospitals-start-as-forks).
 
 Unless a table says otherwise, the figures are from real jobs of the stand-in on four cores of a virtual AMD EPYC (Zen 5, AVX-512), whose other cores were busy.
 
@@ -35,13 +35,14 @@ A version that is cheaper makes more steps, and so divides its timers among more
 
 | change | without | with | kept |
 |---|---|---|---|
-| **`event_loop.py`** (580ee4fb) | 35.2, 33.5, 31.9 | 32.1, 31.7, 27.8 | yes |
+| An event loop of our own, `event_loop.py` (580ee4fb) | 35.2, 33.5, 31.9 | 32.1, 31.7, 27.8 | no |
 | Debian's Python 3.11, in place of a build without profile-guided optimisation | 34.2, 35.3 | 30.1, 30.7 | not ours to choose |
 | Huge pages for each node's heaps, by `MADV_COLLAPSE` (only the servers' loops were timed) | 26.0 | 24.6 | no: 5% in one run, and it holds more memory |
 | Sleeping until 3 ms after the last look, so that events gather | 37.4 | 39.6 | no |
 
 `event_loop.py` queues a call in one function and runs it in another, compares timers as tuples, and lets a thread wake the loop only if that sleeps. It also reads the sockets again after a pause,
-before any timer runs. It overrides a private method of asyncio's loop, and its tests pass under Python 3.11, 3.12 and 3.13.
+before any timer runs. But it rests on five private names of asyncio's loop. In [the main job on 32 cores](unmerged.md#the-main-job-so-far) it took 1.4 ms off the hospitals' loops, of a step's 200. The servers' loops,
+which had got other work too, were no cheaper. One or two hundredths do not pay for that risk.
 [uvloop](slots.md) had gained about as much, but has no clock that a lease can use, and hides sockets from the audit's tap.
 
 [Dozing](processor-time.md#what-gained-nothing) had once seemed to gain 9 ms. Here it gained nothing.

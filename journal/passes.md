@@ -68,7 +68,7 @@ A whole step's arithmetic, as in `python -m benchmarks.step` with tiles. Three p
 | *stretches*: convolutions, norms and ReLUs as one node, with the same bits (64a13e83) | In that run, the stand-in's trunk fell from 14.4 to 13.6 ms, and the other shapes' from 25.7 to 25.2. |
 | one loop over a list of terms, for a layer with up to four channels (03f74df8) | The stand-in's bottom went forward in 1.49 ms, from 1.83. ResNet's stem took 3.33, from 3.89, and a patch embedding 0.78, from 0.92. |
 | wide vectors for the lists of pixels (03f74df8) | about 2% of the weights' gradients at the cut |
-| finite values by NumPy, a compiled gradient norm, no seed for a lone gradient, no search for known labels if all are known, and our layers hidden from `KeyedDraws` (b1b4fd62) | Together 1.5% and 3% of the stand-in's step in two pairs, and 3% and 4% of the other shapes'. They were not timed apart. |
+| finite values by NumPy, a compiled gradient norm, no seed for a lone gradient, no search for known labels if all are known, and our layers hidden from `KeyedDraws` (b1b4fd62) | Together 1.5% and 3% of the stand-in's step in two pairs, and 3% and 4% of the other shapes'. They were not timed apart. The seed is back, as doing without it needed a private function of PyTorch. |
 | a narrow layer's weights' gradient in one sweep | The trunk's first layer went back in 4.96 ms, from 5.12. [It had once seemed too little.](tiles.md#what-gained-nothing-or-too-little) |
 
 ## What binds

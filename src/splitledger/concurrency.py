@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 import math
+import selectors
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from typing import Any, TypeVar
 
-from splitledger.event_loop import WakefulLoop
+from splitledger.clock import boot_time_s
 
 T = TypeVar("T")
 U = TypeVar("U")
@@ -16,6 +17,37 @@ U = TypeVar("U")
 def now_s() -> float:
     """The only clock that a node decides by. It never jumps."""
     return asyncio.get_running_loop().time()
+
+
+class _SparingSelector(selectors.DefaultSelector):
+    """Lets tasks that wake each other run on for a moment before it looks at the sockets again.
+
+    Each look is a system call, and lets another thread take the interpreter from the event loop.
+    """
+
+    _APART_S = 0.001  # so a node that was paused still reads what has come before any timer runs
+    _looked_s = 0.0
+
+    def select(self, timeout: float | None = None) -> list[tuple[selectors.SelectorKey, int]]:
+        if timeout == 0 and boot_time_s() < self._looked_s + self._APART_S:
+            return []
+        ready = super().select(timeout)
+        self._looked_s = boot_time_s() if ready else 0.0
+        return ready
+
+
+class SparingLoop(asyncio.SelectorEventLoop):
+    """A node's event loop, which looks at its sockets less often than asyncio's own."""
+
+    def __init__(self) -> None:
+        super().__init__(selector=_SparingSelector())
+
+
+class WakefulLoop(SparingLoop):
+    """Unlike asyncio's own, its clock counts the time for which the machine was suspended."""
+
+    def time(self) -> float:
+        return boot_time_s()
 
 
 def day_ahead_s() -> float:

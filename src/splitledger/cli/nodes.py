@@ -17,7 +17,7 @@ import typer
 from splitledger import extras
 from splitledger.allocator import keep_heap_small
 from splitledger.cli.arguments import Kit
-from splitledger.concurrency import both
+from splitledger.concurrency import SparingLoop, WakefulLoop, both
 from splitledger.config.folder import RunFolder, load_kit, node_file_in
 from splitledger.config.job import load_job
 from splitledger.config.node import NodeConfig, read_node, role_of
@@ -25,7 +25,6 @@ from splitledger.config.own_settings import begin_noting
 from splitledger.config.timing import adopt
 from splitledger.config.versions import FIRST
 from splitledger.errors import BadInputError, FatalError, NewDropError
-from splitledger.event_loop import SparingLoop, WakefulLoop
 from splitledger.learning import numerics
 from splitledger.monitoring.logs import LogFormat, start_logging
 from splitledger.storage.files import make_folder
@@ -139,8 +138,7 @@ def ledger(kit: Kit, form: Format = "text") -> None:
     """Run a ledger member, which starts and watches its own etcd."""
     with _started("ledger", kit, form) as config:
         numerics.pin()  # or NumPy would start a thread for each core
-        with asyncio.Runner(loop_factory=SparingLoop) as runner:
-            runner.run(_run_member(kit, config))
+        asyncio.run(_run_member(kit, config))
 
 
 async def _run_member(kit: Path, config: NodeConfig) -> None:

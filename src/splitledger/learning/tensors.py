@@ -9,7 +9,6 @@ import safetensors.numpy
 import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
-from torch.autograd.graph import _engine_run_backward
 
 from splitledger.learning.adding import MISSING, marks_missing
 from splitledger.learning.chains.layers import kernel
@@ -125,12 +124,8 @@ def pull_back(outputs: list[tuple[Tensor, Tensor]], inputs: Tensors) -> Tensors:
     present = [pair for pair in outputs if pair[0].requires_grad and not is_missing(pair[1])]
     if not present:
         return {name: torch.full_like(each, MISSING) for name, each in inputs.items()}
-    if len(present) == 1 and present[0][0].grad_fn:  # then no order of seeds could change a sum
-        (output, gradient), wanted = present[0], tuple(inputs.values())
-        found = _engine_run_backward((output,), (gradient,), False, False, wanted, True, False)
-    else:
-        seeded = [_Seed.apply(*pair) for pair in present]  # type: ignore[no-untyped-call]
-        found = torch.autograd.grad(seeded, list(inputs.values()), allow_unused=True)
+    seeded = [_Seed.apply(*pair) for pair in present]  # type: ignore[no-untyped-call]
+    found = torch.autograd.grad(seeded, list(inputs.values()), allow_unused=True)
     return {name: _marked(each, inputs[name]) for name, each in zip(inputs, found, strict=True)}
 
 
