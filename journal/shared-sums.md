@@ -125,7 +125,7 @@ with no group. On real processes, 72 steps in groups of up to six outlast a kill
 A second pass found all 79 planted bugs caught with the bound and the check of rounds in place. Of 210 new seeds with
 groups, among them pruning, repairs, stragglers, zones and running statistics, one failed on a7532801. In seed 2020007016,
 after the last step, a hospital settles, files its part and scores while servers and members fail. Each wait is too short
-to be reported, and the watchdog counts only applied steps as progress, so it reports `silence`. That is not mended. One
+to be reported, and the watchdog counts only applied steps as progress, so it reports `silence`. [That is mended](bugs/a-hospital-scored-in-silence.md). One
 more run on real processes had bfloat16 and BatchNorm, a snapshot, a paused, a wiped and a killed server, and a paused and
 a wiped hospital. It passed `verify` and `replay`.
 

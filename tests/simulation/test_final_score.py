@@ -8,7 +8,7 @@ import collections
 
 import pytest
 
-from splitledger.concurrency import now_s
+from splitledger.concurrency import Waits, now_s
 from splitledger.config.job import Job
 from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.scoring import Scorer
@@ -71,3 +71,35 @@ def test_it_makes_way_for_a_hospital_that_still_settles(
             hospital.start()
         run_for(alliance, other_s + 6)
     assert scored_s == pytest.approx([scores_after_s, other_s], abs=0.25)
+
+
+@pytest.mark.parametrize(
+    ("stage_s", "batches"), [(0.0, BATCHES), (2.0, 1)], ids=["many-passes", "many-stages"]
+)
+def test_it_says_why_it_has_not_finished_although_each_wait_is_short(
+    stage_s, batches, monkeypatch
+) -> None:
+    def slowed(owner: type, name: str, by_s: float) -> None:
+        true = getattr(owner, name)
+
+        async def slowly(*given, **named):
+            await asyncio.sleep(by_s)
+            return await true(*given, **named)
+
+        monkeypatch.setattr(owner, name, slowly)
+
+    slowed(Settler, "settle", stage_s)
+    slowed(Scorer, "_make_way", stage_s)
+    slowed(Scorer, "_results", 2.0)
+    slowed(Scorer, "_share", stage_s)
+    monkeypatch.setattr(HospitalHashes, "held_out_batches", batches)
+    with serving(Job(studies=(64,), trunk_servers=3)) as alliance:
+        [hospital] = alliance.hospitals
+        hospital.start()
+        alliance.world.run(lambda: alliance.oracle.replay.is_closing)
+        run_for(alliance, Waits.NOTICE_S + 0.5)
+        said = set()
+        while not hospital.has_finished:
+            said.add(hospital.says())
+            run_for(alliance, 0.5)
+    assert said == {"its final model to be recorded and scored"}

@@ -343,6 +343,7 @@ class Hospital:
             self._tell_of_a_pause(),
             self._grants.run(),
             self._parts.keep_filing(),
+            self._parts.tell_of_the_end(),
             self._parts.keep_checking(),
             self._mirror.keep_waiving(),
         )

@@ -84,29 +84,29 @@ class OwnParts:
                 return False
             return first in state.versions or first not in state.unmeasured
 
-        def holds_up() -> str:
-            """Until its training is over, that goes on meanwhile."""
-            is_last = state.final_snapshot is not None and state.unmeasured
-            return "a trunk server, to settle its model for its snapshots" if is_last else ""
-
         while True:
-            await self._changed.until(lambda: can_file() or self._awaits_the_trunk())
-            if can_file():
-                with self._waits.on(holds_up):
-                    while can_file():
-                        await self._file(state.unfiled[0])
-            else:
-                with self._waits.on("the trunk servers to store their part of the final snapshot"):
-                    await self._changed.until(lambda: can_file() or not self._awaits_the_trunk())
+            await self._changed.until(can_file)
+            await self._file(state.unfiled[0])
+
+    async def tell_of_the_end(self) -> None:
+        """From the final snapshot on, all is one wait, as each pass may be too short to be said."""
+        state = self._store.state
+
+        def awaited() -> str:
+            if state.final_version is None:
+                return "the trunk servers to store their part of the final snapshot"
+            if state.unmeasured:
+                return "a trunk server, to settle its model for its snapshots"
+            return "its final model to be recorded and scored"
+
+        await self._changed.until(lambda: state.final_snapshot is not None)
+        with self._waits.on(awaited):
+            await asyncio.Event().wait()
 
     @property
     def last_filing_s(self) -> float:
         """How long ago this process began to settle and file its latest part, or else 0."""
         return max(0.0, now_s() - self._filing_since_s)
-
-    def _awaits_the_trunk(self) -> bool:
-        state = self._store.state
-        return state.final_snapshot is not None and state.final_version is None
 
     def note_filed(self, filed: Filed, settlement: bytes | None) -> None:
         state, part = self._store.state, filed.part
