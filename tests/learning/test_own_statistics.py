@@ -107,11 +107,12 @@ def test_a_run_cannot_freeze_statistics_that_the_run_before_it_did_not_keep() ->
 
 
 def assert_own_and_fresh(path: Path, folder: RunFolder, name: str) -> None:
-    """The exported trunk's running mean is that of the hospital's last epoch, on these weights."""
+    """The exported running mean is that of the last epoch's last 8 batches, on these weights."""
     job, weights = folder.job(), safetensors.torch.load_file(path)
     hospital = open_hospital(job, name, Credentials(folder.credentials(name)).secret())
     bottom, trunk, _ = in_plain_pytorch(weights)
-    batches = (hospital.read(n).scans for n in range(job.batches_of(name), job.steps_of(name)))
+    last_epoch = range(job.batches_of(name), job.steps_of(name))
+    batches = (hospital.read(n).scans for n in last_epoch[-8:])
     inputs = torch.cat([trunk[0](bottom(network_of(job).images(each))) for each in batches])
     exported = weights["trunk.1.0.running_mean"]
     torch.testing.assert_close(exported, inputs.mean((0, 2, 3)), atol=1e-4, rtol=0)
