@@ -154,3 +154,16 @@ def test_only_what_a_hospital_may_need_is_spared(state: State, is_stored: bool, 
     assert [each for each in range(5) if not state.is_pruned(each)] == state.spared == spared
     land(state, Waive(A, 4, 0, incarnation=2), PruneAround(5))
     assert (state.pruned, state.spared) == (5, [])
+
+
+@pytest.mark.parametrize(("rules", "spared"), [(3, [0, 1, 2]), (4, [])])
+def test_a_complete_snapshot_frees_what_was_spared_though_nothing_newer_can_go(
+    state: State, rules: int, spared: list[int]
+) -> None:
+    state.rules = rules
+    land(state, Mark(0), Part(0, TRUNK, 0, DIGEST), PruneAround(3), Prune(0))
+    assert (state.pruned, state.spared) == (3, [0, 1, 2])
+    land(state, *(Part(0, name, 1, DIGEST) for name in state.snapshots[0].awaited))
+    assert kinds(state, Prune(None, 3), PruneWithConsent(0)) == []
+    land(state, Prune(0))
+    assert (state.pruned, state.spared, kinds(state, Prune(0))) == (3, spared, [])

@@ -327,9 +327,14 @@ async def prune(operator: Operator, number: int, needs_consent: bool = True) -> 
             "release, and run this command again."
         )
     through = status.snapshots[: number + 1]
-    if all(each.complete for each in through) and through[-1].oldest_read > status.pruned:
-        return await _prune_all(operator, number, needs_consent)
-    return await _prune_around(operator, number)
+    is_complete, oldest = all(each.complete for each in through), through[-1].oldest_read
+    entry = PruneWithConsent(number) if needs_consent else Prune(number)
+    if is_complete and oldest > status.pruned:
+        return await _prune_all(operator, number, entry)
+    status = await _prune_around(operator, number)
+    if is_complete and oldest == status.pruned and status.spared:  # rules before 4 keep those
+        return await operator.propose_once(entry)
+    return status
 
 
 async def _prune_around(operator: Operator, number: int) -> Status:
@@ -345,20 +350,19 @@ async def _prune_around(operator: Operator, number: int) -> Status:
         await asyncio.sleep(RETRY_S)
 
 
-async def _prune_all(operator: Operator, number: int, needs_consent: bool) -> Status:
+async def _prune_all(operator: Operator, number: int, entry: Prune) -> Status:
     """Waits a while for the hospitals' mirrors, as the log ignores the entry until then.
 
     A hospital may give its mirror up meanwhile, and the log then needs its consent.
     """
 
     def awaited(now: Status) -> list[str]:
-        asks = needs_consent and number < len(now.snapshots)
+        asks = isinstance(entry, PruneWithConsent) and number < len(now.snapshots)
         return not_mirrored_by(now, number) + (now.yet_to_consent(number) if asks else [])
 
     def is_pruned(now: Status) -> bool:
         return number < len(now.snapshots) and now.pruned >= now.snapshots[number].oldest_read
 
-    entry = PruneWithConsent(number) if needs_consent else Prune(number)
     until_s = now_s() + MIRRORS_PATIENCE_S
     while True:
         after = await operator.propose(entry, lambda now: is_pruned(now) or bool(awaited(now)))

@@ -667,6 +667,7 @@ class State(msgspec.Struct, dict=True):
 
     def _prune(self, prune: Prune) -> list[Fact]:
         """A party may need old versions to make its part of a snapshot, until that is mirrored."""
+        frees_spared = False
         if prune.snapshot is None:
             oldest = prune.version if prune.version <= self.prunable else 0
         else:
@@ -678,7 +679,8 @@ class State(msgspec.Struct, dict=True):
                 accounts = filter(None, map(self._active, through[-1].parts))
                 is_safe = not any(each.has_yet_to_consent for each in accounts)
             oldest = through[-1].oldest_read if is_safe else 0
-        if oldest <= self.pruned:
+            frees_spared = self.rules > THIRD.rules and oldest == self.pruned and bool(self.spared)
+        if oldest <= self.pruned and not frees_spared:
             return []
         self.pruned, self.spared = oldest, []
         return [Rearranged(Prune(prune.snapshot, prune.version))]
