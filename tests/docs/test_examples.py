@@ -27,7 +27,7 @@ from tests.tasks.test_task_examples import GOALS as TASK_EXAMPLES
 TASKS = {f"tasks/{name}.{kind}" for name in TASK_EXAMPLES for kind in ("py", "toml")}
 WHOLE = {*TASKS, "densenet.toml", "networks/opacities.py"}
 WHOLE |= {"huggingface/backbone.py", "huggingface/lora.toml"}  # in test_huggingface.py
-WHOLE |= {"tuning/sweep.py", "tuning/track.py"}  # in test_tuning.py
+WHOLE |= {"tuning/sweep.py", "tuning/track.py"}  # in test_sweeps.py
 BENCHMARKED = ("resnet", "vit")  # by benchmarks/accuracy.py, with no job file
 JOBS = sorted({str(path.relative_to(EXAMPLES)) for path in EXAMPLES.rglob("*.toml")} - WHOLE)
 
