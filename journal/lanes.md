@@ -32,6 +32,17 @@ Two scenes ran at once, on 16 cores each. The figures are the largest hospital's
 
 **So a step is 12% to 13% shorter, and the three targets are missed.** The neighbours made 6.5 to 6.7 steps a second, against 5.3 to 5.5. [Separate machines](whole-job-apart.md#homes-and-pools-against-release-04-in-turn) show no shorter epoch.
 
+On the links that hospitals really have, beadade7 and c7742ff7 took turns for 10 to 42 s, four scenes at once on a Zen 3 whose host was busy. These are steps a second, of one hospital at a time.
+
+| | 0.4.0 | now | plain TCP on 16 connections, measured earlier |
+|---|---|---|---|
+| 1 Gbit/s, 20 ms, 0.1% loss | 0.75, 0.85, 0.87 | 2.42, 2.54, 2.39 | 2.2 |
+| 100 Mbit/s, 40 ms, 0.1% loss | 0.30, 0.31, 0.27 | 0.68, 0.68, 0.70 | 0.70 |
+| 25 Mbit/s, 80 ms, 0.1% loss | 0.10, and two runs that outlasted their 100 s | 0.14, 0.14, 0.14 | 0.18 |
+| 1 Gbit/s, 80 ms | 3.1, 4.8, 5.7 | 6.0, 6.3, 5.2 | |
+
+**So lossy links carry two to three times as much.** The first two meet the target of 90% of plain TCP. The third has 78%, over only six steps or so. The three kinds of link have not run together in one job.
+
 **What binds.** The wire no longer does. By themselves (`python -m benchmarks.pools`, on a shared Zen 5) the pools deliver a payload in 41 ms at 4.6 Gbit/s and in 25 ms at 10 Gbit/s,
 where the wire and half a round trip take 40 and 24. The floor of a step at 4.6 Gbit/s is 121 ms, and these are the rest:
 
@@ -101,7 +112,8 @@ of its time. The five credits would have bound next, so we kept both changes. A 
 ## The thin epoch
 
 A narrow cut's payload is just under 1 MiB, and so travelled whole. Each pass's connection was idle for long enough to start slowly again. With a lane for each 64 KiB (4989333b), `links --mbit-s 100 --cut-kib 32` made 6.8 steps a second
-against 5.7 on cores that the test suite shared, and 9.7 on cores of its own. The target needs 9.4. Each is one run.
+against 5.7 on cores that the test suite shared, in one run each. On cores of its own, c7742ff7 made 10.2, 9.9 and 9.9. So the largest hospital's 5,625 steps would take 9.2 to 9.5 minutes,
+where the target is 10. That is projected from 12 s, and leaves out settling and scoring.
 
 ## The earlier forms
 

@@ -214,9 +214,9 @@ The constants of `bases.py` and `narrowing.py` may change until a release has st
 
    X-rays of real resolution and whole networks are untried. Tokens are the likelier to miss, as each is narrowed alone: DINOv2
    starts badly at 16 KiB. Patches of neighbouring tokens would need to know their grid.
-3. **An epoch of under 10 minutes at 100 Mbit/s and 20 ms. Missed:** it would take 15 minutes. The target needs 9.4 steps a second, and
+3. **An epoch of under 10 minutes at 100 Mbit/s and 20 ms** is [projected to be met](lanes.md#the-thin-epoch), but has not run whole. While its payloads travelled whole, it would have taken 15 minutes. The target needs 9.4 steps a second, and
    the link allows 12. `python -m benchmarks.links --mbit-s 100 --round-trip-ms 20 splitledger`, with `cut_kib = 32` in its job, made
    6.1, 6.3 and 6.3 on 6a30a231 with three half-idle cores, and 5.5 and 5.1 beside other work. With 8 steps in flight it made 5.5 and
-   4.7. A gradient of 1 MiB took 250 ms to come down, where its bytes need 83 ms. So the transport is the limit. Before the pools
+   4.7. A gradient of 1 MiB took 250 ms to come down, where its bytes need 83 ms. So the transport was the limit. Before the pools
    of lanes, 4d922367 made 6.4 with 4 steps in flight and 6.0 with 8.
 4. Every process fits the basis at its start, which was not timed for a large model or a volume.

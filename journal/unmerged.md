@@ -24,6 +24,9 @@ A step took 200 to 211 CPU ms against 200 to 206. So the job is about 4% quicker
 | beadade7 | 72 | 64 | 41 | 10 | 13 |
 | 4989333b | 72 | 62 | 41 | 14 | 11 |
 
+9a268086 is without [that event loop](event-loops.md). It made 121.5, 117.3 and 121.9 steps a second, in turn with 4989333b's 112.8, 115.8 and 123.6, and its longest gaps were 1.9 to 2.2 s. On a far busier host, c7742ff7 made 91, 86 and 100,
+in turn with beadade7's 76, 114 and 106. **So one machine is no quicker than with 0.4.0.**
+
 The whole main job ran once with nine faults and a snapshot, on 69781061, which has the fixes of the known faults but no homes. A server, the ledger's leader and the coordinator were killed.
 A server, a hospital and a member were wiped. A hospital was paused, a server was cut off, and another was rolled back. The job saved 100,000 steps and refused 221,
 with a mean held-out AUROC of 0.907. `verify` passed, and `replay` was identical at every party. It shared 12 cores with the test suite, so its 35 steps a second
