@@ -1,11 +1,15 @@
 # Work that is built but not merged
 
-These commits are in the history, but their changes are not in the product. To go on with one, rebase its commits: `git log MERGE^1..COMMIT` lists them,
-where `MERGE` is the commit that keeps them. Each has a journal entry of its own, with its measurements and what remains.
+These commits are in the history, but their changes are not in the product. To go on with one, cherry-pick its commits. Each has a journal entry of its own, with its measurements and what remains.
 
-| Work | Last commit | Its entry there | Why it waits |
+| Work | Commits | Its entry there | Why it waits |
 |---|---|---|---|
-| `run` under `start` | 025bbeaf | `journal/one-supervisor.md` | A short job takes a quarter longer, and the source grows. |
+| A server that computes wrongly is caught | b3bb5e9b, a601b467, a563d28d | `journal/faulty-servers.md` | The whole suite has not run, and nobody else has read its changes to fault tests. |
+| Upgrades by one order | f8407be0, fd5463fc, 2ced7ce9, 10d1718c | `journal/switching.md` | Likewise. Its gaps were 7.1 and 6.5 s, and its drill failed on a single core. |
+| Certificates that renew themselves, an egress record in segments, and cheaper idle nodes | 67ebad4d, 9d607666, 80943e2d | `journal/egress-segments.md`, `journal/idle-nodes.md`, `journal/renewing-certificates.md` | Likewise. It edits three of the same files as the upgrades. |
+| Scans in a PACS, balanced oversampling, and `baseline` with `[start]` | b3ec5998, 5bc06cbf, 04124cbf | `journal/pacs.md` | The whole suite has not run. It needs `dicomweb-client`, and Orthanc for its tests. |
+| Fewer refusals on a slow disk | 02be3a05, 7dcfacab, 86bc1caa | `journal/slow-disks.md` | With paced writes, one of three runs of ResNet-50 made 4.3 steps a second, against 16 to 20. The ViT still loses a third of its steps. |
+| `run` under `start` | 025bbeaf, and the three before it | `journal/one-supervisor.md` | A short job takes a quarter longer, and the source grows. |
 
 ## The main job so far
 
@@ -35,3 +39,7 @@ and its longest gap, of 38 s, say nothing of the product's speed.
 ## Leads
 
 - Large trunks [have steps refused as `not-ready`](shared-sums.md#why-steps-are-refused-as-not-ready) on a disk that is full of writes, as in 0.4.0.
+- The promises were [last checked](promises.md) before the echoes of heartbeats, a change to pruning (461a7944) and a round's second try (3b04a90a).
+- `test_a_cut_between_two_zones_costs_little_at_hospitals_on_thin_links` passes with its seed, but 4 of 12 seeds exceed 5 s.
+- Nobody else has read the changes to `test_round_trips`, `test_teams`, `test_wrong_bits` and `test_a_small_site_is_not_passed_over…`, which were to make them stricter.
+- The manual has about 35,300 words, where it is to stay under 35,000.
