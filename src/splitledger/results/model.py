@@ -173,7 +173,7 @@ async def open_model(
                 raise
             terms, chosen = noted
         else:
-            chosen = choose(snapshots, number)
+            chosen = choose(snapshots, number, config.name)
         if terms:
             require_usable(terms, job)
         part = _own_part(folder, config, secret, chosen)
