@@ -9,6 +9,7 @@ from splitledger.jobs.site import Site
 from splitledger.jobs.start import SiteForOneJob
 from splitledger.storage.files import exclusive
 from splitledger.transport.door import Door
+from splitledger.transport.resting import may_rest
 
 
 async def serve(
@@ -16,7 +17,7 @@ async def serve(
 ) -> None:
     copy = QueueReplica(node_file)
     config, role = copy.config, role_of(copy.config.name)
-    with exclusive(copy.kit.queue):
+    with exclusive(copy.kit.queue), may_rest():
         door = Door(copy.credentials, config.servers, config.listen) if role == "trunk" else None
         with Contacts(copy, config.queue_egress_path, door) as contacts:
             if door:
