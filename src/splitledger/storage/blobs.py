@@ -34,6 +34,7 @@ from splitledger.protocol.models import Allocate, Buffer
 from splitledger.protocol.ports import Fill, Take
 from splitledger.protocol.steps import DIGEST_BYTES, Blob
 from splitledger.storage.files import drop_from_cache, files_in, make_folder, sync_folder
+from splitledger.storage.pacing import Pacer, write_out
 from splitledger.storage.stamps import Stamp, stamp_in, stamp_of
 from splitledger.threads import Threads
 
@@ -249,7 +250,7 @@ class BlobFiles:
 
     def __init__(self, state: Path) -> None:
         self._folder = make_folder(blob_folder(state))
-        self._threads = Threads(_THREADS, "blobs")
+        self._threads, self._pacer = Threads(_THREADS, "blobs"), Pacer(_THREADS)
         self._stamps: dict[Blob, Stamp | None] = {}  # as each was last written, or read to its end
         sync_folder(self._folder)  # a process that was killed may have left names unsynced
         for draft in files_in(self._folder, "*.draft"):
@@ -313,9 +314,10 @@ class BlobFiles:
             if is_last and draft.so_far.digest(DIGEST_BYTES) != blob.digest:
                 raise OSError(f"{blob.kind} {blob.label} does not match its digest")
             draft.file = file = draft.file or _new_draft(path)
-            _append(file, memoryview(chunk), is_cached=blob.kind == "gradient")  # to be added up
+            is_cached = blob.kind == "gradient"  # to be added up
             if not is_last:
-                return
+                return self._add_in_turn(file, memoryview(chunk), is_cached)
+            _append(file, memoryview(chunk), is_cached)
             os.fsync(file.fileno())
             file.close()
             Path(file.name).replace(path)
@@ -323,7 +325,15 @@ class BlobFiles:
         except OSError:
             _discard(draft)  # after a failed fsync, its cached pages say nothing about the disk
             raise
-        sync_folder(self._folder)
+        return sync_folder(self._folder)
+
+    def _add_in_turn(self, file: FileIO, chunk: memoryview, is_cached: bool) -> None:
+        if is_cached:
+            _append(file, chunk, is_cached)
+        with self._pacer.turn():
+            if not is_cached:
+                _append(file, chunk, is_cached)
+            write_out(file.fileno())
 
     def _remove(self, blobs: Sequence[Blob]) -> None:
         for blob in blobs:
