@@ -168,6 +168,7 @@ four ledger members share one disk with gigabytes of gradients, sums and checkpo
 writes. We have read this from the code, and have not timed the syncs. The limit on lone gradients that are stored at once did not
 end it, and neither did groups: 63 of the whole run's 69 refusals were `not-ready`. It can happen wherever a large trunk's blobs
 fill the disk that holds the log. The next thing to try is to pace the writes of all large blobs by how long the log's last sync took.
+[We have since timed them](slow-disks.md), and it was the ledger's syncs.
 
 ## Accuracy
 
