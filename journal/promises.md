@@ -743,3 +743,15 @@ It caught four faults that we planted in `pieces.h`. It missed one of those, a p
 | L12 and B12 | As strict. B12 allows several lines, and still lets no byte leave before its own. |
 | Two tests of `hospital/link.py` | Their subjects are gone: no payload has a probe of its own, and no hospital reports a cycle. |
 | `test_equivalence`, with float64 | The bound is the same 1%, and none of our kernels touches that reference. With Adam we are 0.27% from it, and oneDNN 1.04%. The comparison of bits now has our norms on both sides, so this test holds those only to the 1%. |
+
+## Four scenarios again, on 77319adf
+
+These ran after the heartbeats' echoes, the change to pruning and a round's second try, side by side on 8 cores each. They were started by an author of the pools, who changed no scenario and no judge for them.
+Nothing was broken. The other scenarios have not run on this commit.
+
+| Scenario | Seed | Steps saved | Faults | Promises checked |
+|---|---|---|---|---|
+| `faults` | 5201 | 1,833 | 23 | 49 |
+| `torn` | 5202 | 1,043 | 61 | 44 |
+| `groups` | 5203 | 3,425 | 25 | 45 |
+| `prune-by-hand` | 5204 | 5,382 | 1 | 45 |
