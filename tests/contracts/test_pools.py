@@ -5,9 +5,11 @@ import contextlib
 import gc
 import math
 import random
+import re
 import time
 import weakref
 from collections.abc import AsyncIterator
+from pathlib import Path
 from typing import NamedTuple
 
 import pytest
@@ -18,12 +20,13 @@ from splitledger.protocol.messages import Done, Lane
 from splitledger.protocol.pieces import BLOCK_BYTES
 from splitledger.protocol.ports import Incoming, LinkError, Outgoing
 from splitledger.transport import channel as channels
-from splitledger.transport.link import BYTES_S
+from splitledger.transport.link import BYTES_S, FREE_S
 from splitledger.transport.pools import LaneFacts
 from tests.contracts.benches import SERVER, Bench, on_both, on_real
 from tests.simulation.pieces import Piece
 
 DATA = random.Random(0).randbytes((3 << 20) + 5)
+PIECES_H = Path(channels.__file__).with_name("pieces.h")
 
 
 class Pools(NamedTuple):
@@ -92,6 +95,8 @@ async def test_nothing_leaves_before_it_is_made_and_cleared(bench: Bench) -> Non
             data[:end] = DATA[:end]
             await asyncio.sleep(0.05)
             assert not any(room[cleared[-1] :])
+            while end == len(DATA) and len(told) == 1:
+                await asyncio.sleep(0.05)
             cleared.append(end)
             yield end
 
@@ -99,7 +104,7 @@ async def test_nothing_leaves_before_it_is_made_and_cleared(bench: Bench) -> Non
         assert told[-1] < size_bytes <= cleared[-1] and room[:size_bytes] == DATA[:size_bytes]
         told.append(size_bytes)
 
-    async with pools(bench) as both:
+    async with pools(bench) as both, asyncio.timeout(30):
         both.expected.add(1)
         room = memoryview(bytearray(len(DATA)))
         sending = both.out.send(1, data, cleared=clearing())
@@ -195,21 +200,25 @@ async def test_an_error_in_using_a_payload_is_that_payloads_alone(bench: Bench) 
 async def test_a_payload_that_is_given_up_half_way_costs_no_other(bench: Bench) -> None:
     async with pools(bench) as both, asyncio.timeout(30):
         both.out._link._look = lambda: None
-        both.out._path.cells[BYTES_S] = 1e6
+        both.out._path.cells[BYTES_S] = 1  # so only its first piece ever leaves
         halved = asyncio.create_task(both.moved(1))
-        await asyncio.sleep(0.2)
+        while not both.out._path.cells[FREE_S]:
+            await asyncio.sleep(0.01)
         await stop(halved)
         both.expected.clear()
-        both.out._path.cells[BYTES_S] = math.inf
+        both.out._path.cells[FREE_S], both.out._path.cells[BYTES_S] = 0, math.inf
         assert halved.cancelled() and await both.moved(2) == DATA
 
 
 @on_real
 async def test_a_sender_never_outruns_its_pace(bench: Bench) -> None:
+    """A piece leaves when its time begins, so only the byte after a payload waits for all of it."""
+    catch_up_s = float(re.search(r"CATCH_UP_S = ([\d.]+)", PIECES_H.read_text())[1])
     async with pools(bench) as both:
         both.out._link._look = lambda: None
         both.out._path.cells[BYTES_S], began_s = len(DATA) / 0.5, time.monotonic()
-        assert await both.moved(1) == DATA and time.monotonic() - began_s > 0.49
+        assert await both.moved(1) == DATA and await both.moved(2, b"1") == b"1"
+        assert time.monotonic() - began_s >= 0.5 - catch_up_s > 0.49
 
 
 @on_real
