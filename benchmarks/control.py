@@ -23,6 +23,7 @@ from pathlib import Path
 
 import psutil
 
+from benchmarks.trace import hops
 from splitledger.cluster.links import Links
 from splitledger.cluster.machine import HOST, allow_many_sockets
 from splitledger.cluster.preparation import write_node_files
@@ -135,8 +136,8 @@ async def run_nodes(folder: RunFolder, names: list[str], rate: float) -> None:
 
 
 @contextlib.contextmanager
-def alliance(job: Job, folder: RunFolder, rate: float) -> Iterator[dict[str, list[int]]]:
-    """Yields the IDs of its processes, by role."""
+def alliance(job: Job, folder: RunFolder, *options: str) -> Iterator[dict[str, list[int]]]:
+    """Yields the IDs of its processes, by role. Each is given the `options`."""
     write_toml(folder.job_file, job)
     make_folder(folder.launcher)  # or the members would keep calling a `serve` that is not there
     authorities = Authorities.found(folder.authorities)
@@ -146,7 +147,7 @@ def alliance(job: Job, folder: RunFolder, rate: float) -> Iterator[dict[str, lis
         write_node_files(job, "control", folder, links)
 
         def start(*names: str) -> int:
-            command = [sys.executable, "-m", "benchmarks.control", f"--rate={rate}"]
+            command = [sys.executable, "-m", "benchmarks.control", *options]
             command += [f"--dir={folder.root}", "--nodes", *names]
             process = subprocess.Popen(command, preexec_fn=dying_with_us())
             links.callback(process.wait)
@@ -202,19 +203,23 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=15, help="of each measurement")
     parser.add_argument("--repeats", type=int, default=1, help="measurements, one after another")
     parser.add_argument("--dir", type=Path, help="a folder on the disk that is to be used")
+    parser.add_argument("--hops", action="store_true", help="time each hop from vote to news")
     parser.add_argument("--nodes", nargs="+", help=argparse.SUPPRESS)
     options = parser.parse_args()
     allow_many_sockets()
     if options.nodes:
+        if options.hops:
+            hops.record_in(options.dir)
         with asyncio.Runner(loop_factory=WakefulLoop) as runner:
             runner.run(run_nodes(RunFolder(options.dir), options.nodes, options.rate))
         return
     shares = [(index / max(1, options.hospitals - 1)) ** 1.7 for index in range(options.hospitals)]
     studies = tuple(USUAL_BATCH_SIZE * round(625 + 5000 * share) for share in shares)
     job = Job(studies=studies, epochs=10, trunk_servers=options.servers)
+    for_nodes = [f"--rate={options.rate}", *["--hops"] * options.hops]
     with (
         tempfile.TemporaryDirectory(dir=options.dir) as root,
-        alliance(job, folder := RunFolder(Path(root)), options.rate) as pids,
+        alliance(job, folder := RunFolder(Path(root)), *for_nodes) as pids,
     ):
         notes = [folder.state(name) / "latencies" for name in job.hospitals]
         while not all(path.exists() and path.stat().st_size for path in notes):
@@ -224,6 +229,8 @@ def main() -> None:
         time.sleep(WARM_UP_S)
         for _ in range(options.repeats):
             print(json.dumps(measure(folder, pids, options.seconds)), flush=True)
+        if options.hops:
+            print(hops.table([folder.root]))
 
 
 if __name__ == "__main__":

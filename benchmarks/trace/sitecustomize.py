@@ -41,3 +41,7 @@ def _observe(point: points.Point) -> None:
 
 if "BENCHMARK_TRACE" in os.environ:
     points.observers.append(_observe)
+if "BENCHMARK_HOPS" in os.environ:
+    import hops
+
+    hops.record_in(Path(os.environ["BENCHMARK_HOPS"]))
