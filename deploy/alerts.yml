@@ -53,6 +53,11 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} is slow beside its peers. The console says why."}
+      - alert: ServerComputesWrongly
+        expr: splitledger_server_differs == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.server }} has other results than its peers. The console says what to do."}
       - alert: QueueNeedsOperator
         expr: splitledger_queue_needs_operator == 1
         for: 5m

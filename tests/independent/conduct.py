@@ -39,7 +39,7 @@ _BYTES = {"D": "[0-9a-f]{32}", "K": "[0-9a-f]{64}", "S": "[0-9a-f]{128}"}
 _REASONS = {
     *("lease-expired", "no-room", "not-ready", "server-lost", "hospital-lost", "hospital-silent"),
     *("fenced", "non-finite", "not-durable", "not-found", "forbidden", "forked"),
-    "model-failed",
+    *("model-failed", "miscomputed"),
 }
 
 

@@ -151,6 +151,13 @@ def snapshots(path: Path) -> object:
         return len(alliance.oracle.replay.markers)
 
 
+def repeats(path: Path) -> object:
+    """How many passes a simulated alliance has had repeated by its tenth step."""
+    with _simulated(load_job(path)) as alliance:
+        alliance.world.run(lambda: len(alliance.oracle.replay.steps) >= 10)
+        return alliance.world.seen["witness began a RepeatPass"]
+
+
 def waits(path: Path) -> object:
     """How long a server bears with a lagging hospital, and etcd with a silent leader."""
     with _adopted(load_job(path)):

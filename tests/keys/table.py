@@ -275,6 +275,8 @@ ROWS = [
     Acts(
         "training.patience", 1, ERRATIC | {"training.keep_best": True}, [by.baseline, by.snapshots]
     ),
+    Acts("training.check_every_pass", True, CLUSTER, [by.repeats]),
+    Refused("training.check_every_pass", True, CLUSTER | {"trunk_servers": 1}, "a second server"),
     # [numerics]
     Acts("numerics.trunk", "bfloat16", NPZ, [by.kernels]),
     Acts("numerics.threads_a_pass", 2, NPZ, [by.kernels]),

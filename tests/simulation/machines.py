@@ -30,7 +30,7 @@ from tests.simulation.disk import Disk, FakeBlobFiles, FakeMirror, FakeParts, Fa
 from tests.simulation.exposure import Exposure
 from tests.simulation.ledger import FakeLedger
 from tests.simulation.members import Member, members_in
-from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes
+from tests.simulation.model import HospitalHashes, Overflows, Slip, TrunkHashes
 from tests.simulation.network import FakeNetwork, Wires
 from tests.simulation.oracle import RUN, Oracle
 from tests.simulation.raft import Log
@@ -147,6 +147,7 @@ class Machine:
         self.closing: Closing | None = None  # what a server is told, once its job is closed
         self.limits: Limits | None = None  # in a hospital's node file, from its next start on
         self.day_ahead_s = 0.0  # its time of day, less the world's time
+        self.slip: Callable[[], Slip | None] = lambda: None  # in a server's next pass
         self.free_bytes = 1 << 40  # as its gauge reads
         self._alliance, self._world, self._oracle = alliance, alliance.world, alliance.oracle
         self._applied = 0  # how many times a hospital's weights have changed
@@ -161,6 +162,16 @@ class Machine:
         exposure = self._oracle.mirrors.setdefault(self.name, Exposure(RUN, self.name, self.mirror))
         self.has_mirror, self.mirror = True, exposure.mirror
         exposure.disks.append(self.disk)
+
+    def err_now_and_then(self) -> None:
+        """A few of its passes go wrong, whether they are its own or repeat another server's."""
+        chance, kinds = (
+            self._world.chance,
+            ["features", "activations' gradient", "trunk's gradient"],
+        )
+        slips = chance.choices(kinds, k=chance.randint(1, 6))
+        self.slip = lambda: slips.pop() if slips and chance.random() < 0.3 else None
+        self._oracle.replay.faulty.add(self.name)
 
     def start(self) -> None:
         if self.has_mirror:
@@ -302,6 +313,7 @@ class Machine:
             busy_share=lambda: self.busy_share,
         )
         model = TrunkHashes(alliance.overflows, functools.partial(self._oracle.began, process))
+        model.slip = lambda: self.slip()
         hosts = {server: shape.host_of(server) for server in shape.job.servers}
         terms = replace(_TERMS, hosts=hosts, fewest_machines=1 if shape.is_trial else 2)
         server = TrunkServer(self.name, RUN, shape.job, terms, model, self.credits, ports)

@@ -6,7 +6,9 @@ stay in a hospital begins with `PRIVATE`, so that it would be noticed on a wire.
 """
 
 import hashlib
+import traceback
 from collections.abc import Callable
+from typing import Literal
 
 from splitledger.config.job import Job
 from splitledger.protocol.models import (
@@ -21,11 +23,14 @@ from splitledger.protocol.models import (
     Scores,
 )
 from splitledger.protocol.steps import digest
+from splitledger.trunk.passes import witness
 from tests.simulation.world import World
 
 CUT = Cut(activation_bytes=64, feature_bytes=16)
 PRIVATE = b"<private>"
 ACTIVATIONS, HELD_OUT, FEATURE_GRADIENT = b"ACTS", b"HELD", b"GRAD"
+# What a faulty server gets wrong in a pass.
+Slip = Literal["features", "activations' gradient", "trunk's gradient", "non-finite"]
 SETTLED_BATCHES = 5  # more than go forward at once
 
 
@@ -44,6 +49,11 @@ def _value(tensor: Buffer) -> bytes:
     return first if tensor == first * (len(tensor) // 16) else mix(bytes(tensor))
 
 
+def _is_a_witness() -> bool:
+    files = (frame.f_code.co_filename for frame, _ in traceback.walk_stack(None))
+    return witness.__file__ in files
+
+
 class Overflows:
     """Makes a few computations non-finite, but never one that has been finite before."""
 
@@ -51,13 +61,18 @@ class Overflows:
         self._world = world
         self._left = count
         self._finite: set[bytes] = set()
+        self._overflowed: set[bytes] = set()
 
     def check(self, result: bytes) -> bytes:
+        if result in self._overflowed and _is_a_witness():  # or a sound server would be outvoted
+            raise NonFiniteError
         if self._world and self._left and result not in self._finite:
             if self._world.chance.random() < 0.02:
                 self._left -= 1
+                self._overflowed.add(result)
                 raise NonFiniteError
             self._finite.add(result)
+        self._overflowed.discard(result)
         return result
 
 
@@ -158,17 +173,28 @@ class HospitalHashes:
 class TrunkHashPass:
     gradient_norm = 1.0
 
-    def __init__(self, served: bytes, activations: Buffer, overflows: Overflows) -> None:
+    def __init__(
+        self, served: bytes, activations: Buffer, overflows: Overflows, slip: Slip | None = None
+    ) -> None:
+        self._slip = slip if _value(activations).startswith(ACTIVATIONS) else None
+        if self._slip == "non-finite":
+            raise NonFiniteError
         self._studies = len(activations) // CUT.activation_bytes
         self._overflows = overflows
         self._so_far = mix(served, _value(activations))
         if _value(activations).startswith(ACTIVATIONS):
             overflows.check(self._so_far)
-        self.features = _tensor(b"FEAT", CUT.feature_bytes, self._studies, self._so_far)
+        features = self._spoilt(self._so_far, "features")
+        self.features = _tensor(b"FEAT", CUT.feature_bytes, self._studies, features)
 
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
         gradient = self._overflows.check(mix(self._so_far, _value(feature_gradient)))
-        return memoryview(_tensor(b"BACK", CUT.activation_bytes, self._studies, gradient)), gradient
+        back = self._spoilt(gradient, "activations' gradient")
+        tensor = _tensor(b"BACK", CUT.activation_bytes, self._studies, back)
+        return memoryview(tensor), self._spoilt(gradient, "trunk's gradient")
+
+    def _spoilt(self, value: bytes, by: Slip) -> bytes:
+        return mix(value) if self._slip == by else value
 
     def finish(self, feature_gradient: Buffer, *_: object) -> Gradients:
         activation_gradient, gradient = self.backward(feature_gradient)
@@ -183,6 +209,7 @@ class TrunkHashes:
         self, overflows: Overflows, began: Callable[[TrunkHashPass], object] = lambda _: None
     ) -> None:
         self._overflows, self._began = overflows, began
+        self.slip: Callable[[], Slip | None] = lambda: None  # in the next pass
 
     def room(self, size_bytes: int) -> None:
         return None
@@ -210,7 +237,7 @@ class TrunkHashes:
         return bytes(served)
 
     def forward(self, served: bytes, activations: Buffer) -> TrunkHashPass:
-        self._began(graph := TrunkHashPass(served, activations, self._overflows))
+        self._began(graph := TrunkHashPass(served, activations, self._overflows, self.slip()))
         return graph
 
     def measure(self, served: bytes, activations: Buffer, so_far: bytes) -> bytes:

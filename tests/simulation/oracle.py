@@ -135,7 +135,12 @@ class Oracle:
                 self._took_grant(end.other, step)
             case messages.Redirect():
                 self._world.seen["step redirected"] += 1
-            case messages.ActivationGradient():
+            case messages.Expecting():
+                self._world.seen[f"witness began a {type(end.opening).__name__}"] += 1
+                self._world.seen["witness was sent the version"] += message.lacks_version
+                self._held_bytes[end.process][end] = self._room_bytes
+                self._check_memory(end.process)
+            case messages.ActivationGradient() | messages.Repeated():
                 self._held_bytes[end.process].pop(end, None)
             case messages.Vote():
                 self._votes.add(message.step.id)

@@ -136,9 +136,20 @@ class Operator:
         if self._lacks_a_second_zone() and not self._is_adding():
             self._world.seen["server added so that the zones count"] += 1
             self.add_server(is_on_a_new_host=True)
+        if self._lacks_a_witness() and not self._is_adding():
+            self._world.seen["server added to check passes"] += 1
+            self.add_server(is_on_a_new_host=True)
+        for name in self._replay.outvoted.keys() - self._replay.retired if self.is_idle else ():
+            self._begin(self._give(orders.reinstate, name))
         self._replace_members_that_are_missed()
         if self.is_idle and self._replay.saved_in_pause is not None:
             self._begin(self._give(orders.resume))  # a pause that was cut short has landed
+
+    def _lacks_a_witness(self) -> bool:
+        servers = self._alliance.in_the_run(self._alliance.servers)
+        if len(servers) > 1 or not self._replay.job.training.check_every_pass:
+            return False
+        return any("to check each of its passes" in each.says() for each in servers if each.process)
 
     def _lacks_a_second_zone(self) -> bool:
         alliance, servers = self._alliance, self._replay.servers_at("serving", "draining")

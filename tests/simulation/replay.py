@@ -16,6 +16,7 @@ from splitledger.protocol.entries import (
     Add,
     Admit,
     Begin,
+    Differed,
     Drain,
     Elect,
     Enlist,
@@ -31,6 +32,7 @@ from splitledger.protocol.entries import (
     PruneAround,
     PruneWithConsent,
     Refuse,
+    Reinstate,
     Resume,
     Retire,
     Round,
@@ -48,7 +50,7 @@ from splitledger.protocol.entries import (
 from splitledger.protocol.rounds import checkpoint_of, round_facts, step_weight
 from splitledger.protocol.steps import Blob, Step, StepId, digest, private_digest
 from tests.signing import secret_of
-from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes
+from tests.simulation.model import HospitalHashes, Overflows, Slip, TrunkHashes
 from tests.simulation.world import World
 
 
@@ -88,6 +90,8 @@ class Outcome:
 
 
 class Replay:
+    has_inputs = False
+
     def __init__(self, world: World, job: Job) -> None:
         self.position = 0
         self._elections, self.coordinator = 0, "trunk-0"
@@ -119,6 +123,11 @@ class Replay:
         self.freed: set[Blob] = set()  # by pruning
         self.markers: list[Marker] = []
         self.retired: set[str] = set()
+        self.faulty: set[str] = set()  # the servers that a test has made compute wrongly
+        self.outvoted: dict[str, int] = {}  # by entries that had seen the log up to there
+        self.disputed: dict[str, int] = {}
+        self._reinstated: dict[str, int] = {}  # at which position
+        self.excused_slip: Slip | None = None  # in their steps, which a sample may not meet
         self.is_closing = self.is_stopped = False
         self._epochs_marked = self._spared = 0
         self._last_steps: dict[tuple[str, int], tuple[int, int]] = {}
@@ -197,6 +206,13 @@ class Replay:
                 self._world.seen["hospital admitted"] += 1
             case Add() | Enlist() | Drain() | Leave():
                 self._rearrange(entry)
+            case Differed():
+                self._judge(entry)
+            case Reinstate() if (self.disputed | self.outvoted).get(entry.server) == entry.seen:
+                self._world.seen["server reinstated"] += 1
+                self.outvoted.pop(entry.server, None)
+                self.disputed.pop(entry.server, None)
+                self._reinstated[entry.server] = self.position
             case Zoned() if entry.zones.named_s > self.zoned_s:
                 self._take_zones(entry)
             case Pause(number=self.pauses) if self.saved_in_pause is None and not self.is_stopped:
@@ -235,6 +251,23 @@ class Replay:
         if not self.is_closing and not self._steps_left():
             self.is_closing = True
             self._mark(self._epochs_marked + 1 if self.is_stopped else self.job.epochs)
+
+    def _judge(self, entry: Differed) -> None:
+        servers = [server for side in entry.sides for server in side]
+        self._require(self.faulty & {*servers}, f"verdicts: {servers} differ, and none is faulty")
+        voters = set(self.servers_at("serving", "draining")) - self.outvoted.keys()
+        is_late = any(entry.seen < self._reinstated.get(server, 0) for server in servers)
+        if is_late or not voters >= {*servers}:
+            return
+        *few, most = sorted(entry.sides, key=len)
+        if len(most) == 1:
+            self._world.seen["servers in a dispute"] += 1
+            self.disputed = dict.fromkeys(servers, entry.seen) | self.disputed
+            return
+        for [server] in few:
+            self._world.seen[f"server outvoted in a {entry.work}"] += 1
+            self._require(server in self.faulty, f"verdicts: {server} is sound, but is outvoted")
+            self.outvoted[server] = entry.seen
 
     def _stop(self) -> None:
         self.is_stopped = True
@@ -435,9 +468,23 @@ class Replay:
 
     def gradients(self, save: Save) -> tuple[bytes, bytes]:
         """The hospital's and the trunk's, on the weights that the step says it read."""
+        if self.excused_slip and save.server in self.faulty:
+            wrong = TrunkHashes(Overflows())
+            wrong.slip = lambda: self.excused_slip
+            own, of_trunk = self.gradients_by(wrong, save)
+            if self._has_voted_for(save, own) and digest(of_trunk) == save.trunk_digest:
+                return own, of_trunk
+        return self.gradients_by(self.trunk, save)
+
+    def _has_voted_for(self, save: Save, own: bytes) -> bool:
+        """The digest's last bytes are of the step's inputs, where a test has given it any."""
+        keyed = private_digest(secret_of(save.step.id.hospital), own)
+        return save.private_digest.startswith(keyed[:12] if self.has_inputs else keyed)
+
+    def gradients_by(self, trunk: TrunkHashes, save: Save) -> tuple[bytes, bytes]:
         site = self.sites[save.step.id.hospital]
         own = site.model.begin(site.states[save.private_version], save.step.batch)
-        middle = self.trunk.forward(self.served(save.version), own.activations)
+        middle = trunk.forward(self.served(save.version), own.activations)
         activation_gradient, trunk_gradient = middle.backward(own.turn(middle.features))
         return own.finish(activation_gradient), trunk_gradient
 
@@ -455,7 +502,7 @@ class Replay:
         self.outcomes[step.id] = Outcome(word, self.position, self._world.now_s)
 
     def _seal(self, save: Save, seal: Seal) -> None:
-        if seal.lease_left_ms <= 0 or save.server in self.retired:
+        if seal.lease_left_ms <= 0 or save.server in self.retired | self.outvoted.keys():
             self._decide(save.step, "refused")
         elif self.is_in_one_zone(save):
             self._world.seen["refused: placed before the zones were read"] += 1
@@ -479,6 +526,7 @@ class Replay:
             "a lease has ended": seal.lease_left_ms <= 0,
             "unlike weights": min(weights) < 0.75 * max(weights),
             "its server is retired": saves[0].server in self.retired,
+            "its server is outvoted": saves[0].server in self.outvoted,
             "one zone": self.is_in_one_zone(saves[0]),
             "pruned": any(save.version < self.pruned for save in saves),
         }
@@ -518,7 +566,7 @@ class Replay:
         self._require(save.step.batch in site.untrained, f"once only: {save.step} is saved again")
         self._require(
             save.trunk_digest == digest(trunk_gradient)
-            and save.private_digest == private_digest(secret_of(name), own)
+            and self._has_voted_for(save, own)
             and save.version_steps == self.versions[save.version][0],
             f"replay: {save.step} has other gradients than its versions give",
         )

@@ -43,6 +43,8 @@ ZONED = 1_000_000_000  # a seed that is this much higher is of the same kind, an
 GROUPED = 2 * ZONED  # likewise, with or without zones, and its steps share sums
 LANE_SEEDS = range(450_000_000, 460_000_000)  # whose payloads travel in pieces
 STRAGGLER_SEEDS = range(480_000_000, 490_000_000)  # with slow nodes, and servers in two groups
+CHECKED_SEEDS = range(700_000_000, 710_000_000)  # whose servers often repeat each other's work
+FAULTY_SEEDS = CHECKED_SEEDS[5_000_000:]  # which check every pass, as one server errs in some
 QUEUE_SEEDS = range(500_000_000, 510_000_000)  # which have several jobs: see `queues/`
 LIFE_SEEDS = QUEUE_SEEDS[9_000_000:]  # whose servers open and close those jobs by themselves
 NEWCOMER_SEEDS = QUEUE_SEEDS[8_000_000:9_000_000]  # likewise, and sites join running jobs
@@ -111,8 +113,12 @@ def simulate(whole_seed: int, tracing: bool = False) -> Result:
         shape = shape.in_pieces(world.chance)
     if whole_seed >= GROUPED:
         shape = shape.grouped(world.chance)
+    if seed in CHECKED_SEEDS:
+        shape = shape.checked(world.chance, every_pass=seed in FAULTY_SEEDS)
     world.note("shape", shape)
     alliance = Alliance(world, shape, has_its_ledger=seed % 30 != AGAINST_THE_LEDGER)
+    if seed in FAULTY_SEEDS and not shape.stalled:
+        world.chance.choice(alliance.servers).err_now_and_then()
     Watchdog(alliance)
     operator = Operator(alliance)
     kind = Credulous if seed in REPAIR_SEEDS else Nemesis

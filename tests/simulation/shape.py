@@ -267,6 +267,18 @@ class Shape:
             constants=self.constants | constants,
         )
 
+    def checked(self, chance: random.Random, every_pass: bool) -> "Shape":
+        """With a sample of one step in a few, or with every pass checked, in little memory."""
+        job, replace = self.job, msgspec.structs.replace
+        job = replace(
+            job,
+            trunk_servers=max(2, job.trunk_servers),
+            trunk_memory_mib=max(2, job.trunk_memory_mib),
+            training=replace(job.training, check_every_pass=every_pass),
+        )
+        sample = {"trunk.passes.repeats.SAMPLE_STEPS": chance.choice([1, 3, 8])}
+        return dataclasses.replace(self, job=job, constants=self.constants | sample)
+
     def host_of(self, server: str) -> str:
         number = int(server.partition("-")[2])
         return self.hosts[number] if number < len(self.hosts) else server

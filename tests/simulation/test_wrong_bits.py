@@ -6,6 +6,7 @@ it is each later try that gives another.
 
 import asyncio
 import contextlib
+import itertools
 import re
 from collections.abc import Iterator
 from unittest import mock
@@ -121,10 +122,13 @@ def test_no_round_that_one_server_miscomputes_enters_the_log(
         mock.patch.object(Machine, "_excuse", excuse),
     ):
         versions = alliance.oracle.replay.versions
+        alliance.oracle.replay.faulty.add(faulty)
         run_for(alliance, 5 if lasts else 0.5)
         before = len(versions)
         run_for(alliance, 0.5)
         assert struck and len(versions) > before
+        has_stopped = is_large and alliance.world.seen["faulty server stopped"]  # before any vote
+        assert has_stopped or [*alliance.oracle.replay.outvoted] == [faulty] * lasts
 
 
 @pytest.mark.parametrize("is_large", [False, True], ids=["one checker", "two"])
@@ -146,12 +150,15 @@ def test_no_sum_that_one_server_adds_up_wrongly_enters_the_log(
         as_if_large(monkeypatch)
     with trained(servers) as (alliance, _, _), mock.patch.object(Sums, "_add_up", wrong):
         versions = alliance.oracle.replay.versions
+        (replay := alliance.oracle.replay).faulty.add(name)
         run_for(alliance, 5)
         if servers == 2:  # of which neither can be outvoted
             is_faulty.clear()
         before = len(versions)
         run_for(alliance, 1)
         assert struck and len(versions) > before
+        is_idle = faulty == 5 and len(struck) < 4  # as the hospitals have moved to another team
+        assert is_idle or name in (replay.disputed if servers == 2 else replay.outvoted)
     blames = (
         f"{name} computes round .* without help",
         f"(differently from|lie with) {name}",
@@ -204,15 +211,19 @@ def test_a_snapshot_that_cannot_be_made_stops_no_coordinator() -> None:
 
 @pytest.mark.parametrize("knows", [True, False])
 def test_a_wrong_pass_is_not_blamed_on_studies_that_have_not_changed(knows: bool) -> None:
-    ports = machines.HospitalPorts
+    """No two tries agree here. If they do, it goes on: see `test_faulty_servers.py`."""
+    ports, tries = machines.HospitalPorts, itertools.count()
 
     def own_ports(**given):
         return ports(**given) if knows else ports(**given, knows_its_studies=lambda: False)
 
+    def other(*_):
+        return Recomputed(mix(next(tries)))
+
     with (
         trained() as (alliance, hospital, said),
         mock.patch.object(machines, "HospitalPorts", own_ports),
-        mock.patch.object(Recomputer, "saved_step", return_value=Recomputed(b"other")),
+        mock.patch.object(Recomputer, "saved_step", side_effect=other),
     ):
         restart(hospital, is_wiped=True)
         run_for(alliance, 1)

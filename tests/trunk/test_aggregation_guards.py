@@ -551,7 +551,7 @@ async def test_passes_whose_versions_were_pushed_out_do_not_queue_with_their_mem
         asyncio.Event(),
     )
     other = mock.Mock()
-    computing = Computing(other, admission, versions, other, other, other, None)
+    computing = Computing(other, admission, versions, other, other, other, None, other)
     parts = admission, versions, other, other, mock.MagicMock(), mock.AsyncMock(), other
     passes = Passes(T0, server.archive, other, *parts, computing, None)
     computing._pass_again = computing._infer = computed = mock.AsyncMock()

@@ -179,6 +179,17 @@ def drain(
 
 
 @app.command(rich_help_panel=_PANEL)
+def reinstate(root: LiveRun, server: Server) -> None:
+    """Give work again to a trunk server that has computed wrongly, once it is mended."""
+    from splitledger.operations import orders
+
+    if orders.give(RunFolder(root), orders.reinstate, server):
+        print(f"{server} takes steps again. Another server checks each of its first passes.")
+    else:
+        print(f"Nothing is held against {server} in this job, so nothing has changed.")
+
+
+@app.command(rich_help_panel=_PANEL)
 def recover(
     root: LiveRun,
     # Lets the recovery go on while a node is down. The time that this saves was not measured. It is

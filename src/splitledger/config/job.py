@@ -339,6 +339,11 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
                 "`training.staleness_steps` is so small that no round could be completed. Raise it "
                 f"to {self.round_steps - 1} or more."
             )
+        if self.training.check_every_pass and self.trunk_servers < 2:
+            raise ValueError(
+                "`training.check_every_pass` needs a second server to check the first. Raise "
+                "`trunk_servers`, or remove the key."
+            )
         if self.training.keeps_best and self.epochs * len(self.studies) > _MOST_PARTS:
             raise ValueError(
                 "`training.keep_best` and `training.patience` take a snapshot after every epoch. "

@@ -67,6 +67,13 @@ class Training(Section, frozen=True, kw_only=True):
     patience: Annotated[int, Meta(ge=1)] | None = None
     """Stops after this many epochs without a better score, and turns on `keep_best`."""
 
+    # A server that errs only now and then is caught too, and no wrong step is saved. It is off
+    # because the servers then compute and receive every pass twice. Turn it on if a replay must be
+    # exact whatever one machine does. See journal/faulty-servers.md.
+    check_every_pass: bool = False
+    """A second server repeats every pass before its step is saved. By default, one pass in 64 is
+    repeated."""
+
     @property
     def keeps_best(self) -> bool:
         return self.keep_best or self.patience is not None

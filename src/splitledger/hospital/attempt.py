@@ -28,6 +28,7 @@ _SERVERS_FAULT: tuple[Reason, ...] = (
     "not-durable",
     "lease-expired",
     "model-failed",
+    "miscomputed",
 )
 
 

@@ -85,4 +85,6 @@ class Refusals:
             )
         if reason == "model-failed":
             return ": the trunk fails on this batch, and the servers' logs say why"
+        if reason == "miscomputed":
+            return ": the trunk servers differ in their results, and `status` names them"
         return ""

@@ -29,6 +29,7 @@ from splitledger.protocol.entries import (
     Prune,
     PruneAround,
     PruneWithConsent,
+    Reinstate,
     Resume,
     Stop,
 )
@@ -123,6 +124,19 @@ async def stop(operator: Operator) -> Status:
     return await operator.propose(
         Stop(), lambda now: (now.stopped and not now.paused) or not now.steps_left
     )
+
+
+async def reinstate(operator: Operator, server: str) -> bool:
+    """Returns whether anything was held against the server."""
+    roster = (await operator.as_of_now()).roster
+    if not roster.counts(server):
+        present = ", ".join(roster.at("serving", "draining"))
+        raise BadInputError(f"{server} is no trunk server of this job. Name one of {present}.")
+    if doubt := roster.doubt_of(server):
+        await operator.propose(
+            Reinstate(server, doubt.seen), lambda now: now.roster.doubt_of(server) != doubt
+        )
+    return doubt is not None
 
 
 async def require_room_for(operator: Operator, hospital: str) -> Status:

@@ -7,6 +7,10 @@ memory, the pass loses its workspace, and goes forward again later. So a late pa
 room. Rooms always leave a workspace free, and while nobody is late they leave one for each pass.
 Two passes that spend most of their time on a long path share one.
 
+A step that may be checked has a second room, for a copy of its activations. A *repeat* of another
+server's pass takes a whole pass's memory at once, and goes before any new room. A checked step
+waits for another server while it has its rooms, so those always leave enough for a repeat.
+
 `timetable.py` says who gets the next room, and who loses one when even rooms are short.
 """
 
@@ -88,6 +92,7 @@ class Claim:
     awaited_s: float = 0.0  # in the hospital's earlier turns
     is_far: bool = False  # its hospital is on another machine
     share: float = 1.0  # of a credit that it takes, which is less if it is mostly on its way
+    has_a_copy: bool = False  # in a second room
     is_uploaded: bool = False
     is_answered: bool = False  # the hospital has been sent all, so only servers keep it waiting
     drop_graph: Callable[[], None] | None = None  # while its workspace only waits for the head
@@ -137,6 +142,9 @@ class Budget:
     working: list[Claim] = field(default_factory=list)  # those that have one
     computing_s: float = 0.0  # about what it would cost to go forward again
     peak_bytes: int = 0
+    wants_a_copy: Callable[[Claim], bool] = field(default=lambda _: False, kw_only=True)
+    to_repeat: list[object] = field(default_factory=list, kw_only=True)  # those wait for memory
+    repeats: int = field(default=0, kw_only=True)  # that have it
 
     @property
     def workspace_bytes(self) -> int:
@@ -144,7 +152,17 @@ class Budget:
 
     @property
     def held_bytes(self) -> int:
-        return sum(each.size_bytes for each in self.held) + len(self.working) * self.workspace_bytes
+        rooms_bytes = sum(each.size_bytes for each in self.held)
+        return rooms_bytes + len(self.working) * self.workspace_bytes + self._repeats_bytes
+
+    @property
+    def _repeats_bytes(self) -> int:
+        return self.repeats * self.pass_bytes
+
+    @property
+    def can_check(self) -> bool:
+        """Whether a step with a copy fits beside a repeat."""
+        return 2 * self.room_bytes + self.pass_bytes <= self.limit_bytes
 
     @property
     def has_one_room(self) -> bool:
@@ -162,9 +180,13 @@ class Budget:
     def grant_workspaces(
         self, is_late: Callable[[Claim], bool], may_work: Callable[[Claim], bool]
     ) -> None:
+        while self.to_repeat and self._make_way(self.pass_bytes, is_late):
+            del self.to_repeat[0]
+            self.repeats += 1
+            self.peak_bytes = max(self.peak_bytes, self.held_bytes)
         # One workspace always fits, unless the limit has been lowered since the rooms were granted.
         while (ready := [*filter(may_work, self.ready)]) and (
-            self._make_way(self.workspace_bytes, is_late) or not self.working
+            self._make_way(self.workspace_bytes, is_late) or not (self.working or self.repeats)
         ):
             # A late pass lets only so many go first as would fill the memory.
             self.ready.remove(first := min(ready[: len(self.working) + 2], key=is_late))
@@ -178,8 +200,13 @@ class Budget:
         fewest = min(len(rooms), self.limit_bytes // max(1, self.pass_bytes) // 3)
         workspaces = max(1, fewest, workspaces_for(each for each in rooms if not is_late(each)))
         needed_bytes = sum(each.size_bytes for each in rooms) + workspaces * self.workspace_bytes
-        if needed_bytes > self.limit_bytes or not self._make_way(claim.size_bytes, is_late):
+        has_a_copy = claim.is_step and self.can_check and self.wants_a_copy(claim)
+        size_bytes = claim.size_bytes * (1 + has_a_copy)
+        needed_bytes += self._repeats_bytes + self.pass_bytes * bool(self.to_repeat)
+        needed_bytes += 2 * self.room_bytes * has_a_copy  # for that copy, and for a repeat's room
+        if needed_bytes > self.limit_bytes or not self._make_way(size_bytes, is_late):
             return False
+        claim.size_bytes, claim.has_a_copy = size_bytes, has_a_copy
         self.held.append(claim)
         self.peak_bytes = max(self.peak_bytes, self.held_bytes)
         return True

@@ -40,6 +40,8 @@ _MOST_EXPONENT = 60  # beyond float32 at either end
 Digits = Annotated[int, msgspec.Meta(ge=-(10**SCORE_DIGITS), le=10**SCORE_DIGITS)]
 Exponent = Annotated[int, msgspec.Meta(ge=-_MOST_EXPONENT, le=_MOST_EXPONENT)]
 WhyNoScore = Literal["withheld", "failed"]
+Computed = Literal["pass", "sum", "round"]  # by several servers, to compare their results
+Sides = tuple[Annotated[tuple[str, ...], msgspec.Meta(min_length=1)], ...]  # each with one result
 UNNAMED = bytes(16)  # the held-out studies of a `Score` that is compared with no other
 
 
@@ -448,6 +450,25 @@ class Zoned(Tagged, frozen=True):
     zones: Zones
 
 
+class Differed(Tagged, frozen=True):
+    """These servers have done the same work, with different results: see `verdicts.py`."""
+
+    work: Computed
+    sides: Sides
+    seen: Number  # the log's position as they began, so that a late entry undoes nothing
+
+    @property
+    def servers(self) -> list[str]:
+        return [server for side in self.sides for server in side]
+
+
+class Reinstate(Tagged, frozen=True):
+    """An operator has mended a server, or found it sound. Nothing is held against it any more."""
+
+    server: str
+    seen: Number  # of the `Differed` that it answers
+
+
 class Pause(Tagged, frozen=True):
     """A hospital that reads this fact submits no more steps. Its open steps continue."""
 
@@ -515,6 +536,7 @@ Order = (
     | Admit
     | Add
     | Drain
+    | Reinstate
     | Pause
     | Resume
     | Stop
@@ -558,6 +580,7 @@ Entry = (
     | Enlist
     | Leave
     | Zoned
+    | Differed
     | Elect
     | Preside
     | PruneAround

@@ -57,6 +57,8 @@ def usual_members(job: Job, gradient_bytes: int) -> int:
     """Returns for how many steps a busy server waits. With 1, every step goes alone."""
     if gradient_bytes <= SMALL_BYTES or job.versions.rules <= THIRD.rules:
         return 1
+    if job.training.check_every_pass:  # and so every sum, which only rounds can afford
+        return 1
     by_staleness = int(_STALENESS_SHARE * job.staleness_steps / job.trunk_servers)
     return max(1, min(_USUAL_MEMBERS, job.round_steps, by_staleness))
 

@@ -464,6 +464,40 @@ class RoundDigests(Tagged, frozen=True):
     sum: Digest
     served: Digest
     state: Digest  # as a wrong bit in the optimiser would show only in later weights
+    differing: tuple[str, ...] = ()  # the helpers of a doubted server that had other subtotals
+
+
+class _Repeat(Tagged, frozen=True):
+    """Asks for work to be done again: see `trunk/passes/repeats.py`.
+
+    The answer is `Expecting`. Each input then follows as `Content`, and the result is `Repeated`.
+    """
+
+    seen: tuple[Number, Digest]  # the caller's position and chain hash
+    patience_us: Number  # after which the result is of no use
+
+
+class RepeatPass(_Repeat, frozen=True):
+    """Its inputs are the activations, the feature gradient, and the version if that is lacking."""
+
+    version: Number
+    studies: BatchSize
+    size_bytes: Number  # of the activations
+    backward: bool  # or else the feature gradient is empty
+
+
+class RepeatSum(_Repeat, frozen=True):
+    """Its inputs are two gradients."""
+
+    size_bytes: _MoreBytes  # of each
+
+
+class Expecting(Tagged, frozen=True):
+    lacks_version: bool = False
+
+
+class Repeated(Tagged, frozen=True):
+    digest: Digest
 
 
 class Content(Tagged, frozen=True):
@@ -804,6 +838,10 @@ Message = (
     | AddUp
     | CheckRound
     | RoundDigests
+    | RepeatPass
+    | RepeatSum
+    | Expecting
+    | Repeated
     | Content
     | FetchVersion
     | Version

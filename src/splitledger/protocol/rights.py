@@ -42,6 +42,8 @@ from splitledger.protocol.messages import (
     Probe,
     Propose,
     Recompute,
+    RepeatPass,
+    RepeatSum,
     Store,
     Version,
 )
@@ -50,7 +52,7 @@ _OPENINGS: dict[str, tuple[type[Message], ...]] = {
     "hospital": (Ask, Lane, Recompute, Follow, Propose, AskSnapshots),
     "trunk": (
         *(Attach, PreVote, Store, Fetch, AddUp, CheckRound, Version, FetchVersion, FetchLog),
-        AskHoldings,
+        *(AskHoldings, RepeatPass, RepeatSum),
         Examine,  # for the room on its disk
         Inventory,  # of a closed job
         *(Inspect, Propose),  # for `serve`, which watches its job, and for groups

@@ -10,6 +10,8 @@ stage.
 
 `Zoned` names the zones, at the start of a run or at any later time. Outside a trial, none of
 `Drain`, `Retire` and `Zoned` counts if it would leave the run in a single zone.
+
+`Differed` and `Reinstate` change no stage. They say which servers may compute (`verdicts.py`).
 """
 
 from typing import Literal
@@ -19,8 +21,9 @@ import msgspec
 from splitledger.config.node import host_of
 from splitledger.config.zones import Zones
 from splitledger.errors import FatalError
-from splitledger.protocol.entries import Add, Begin, Drain, Enlist, Leave
+from splitledger.protocol.entries import Add, Begin, Differed, Drain, Enlist, Leave, Reinstate
 from splitledger.protocol.machines import FEWEST_ZONES, Machines
+from splitledger.protocol.verdicts import Doubt, doubts_after
 
 Stage = Literal["added", "serving", "draining", "drained", "retired"]
 FEWEST_STAYING = 2  # or a drain would leave the run on a single disk
@@ -34,6 +37,8 @@ class Place(msgspec.Struct):
     stage: Stage = "serving"
     since: int = 0  # the position in the log at which it reached that stage
     address: str | None = None  # those that the run began with are in every node's file
+    doubt: Doubt | None = None
+    cleared: int = 0  # the position at which it was last reinstated
 
 
 class Roster(msgspec.Struct):
@@ -65,6 +70,40 @@ class Roster(msgspec.Struct):
                 return False
         place.since = position
         return True
+
+    def judge(self, differed: Differed) -> None:
+        """It counts only if all its servers have a vote, and none has been reinstated since."""
+        for server in differed.servers:
+            if not self.counts(server) or self.is_outvoted(server):
+                return
+            if differed.seen < self.places[server].cleared:
+                return
+        for server, doubt in doubts_after(differed).items():
+            if doubt.is_outvoted:
+                self._end_disputes_with(server)
+            if doubt.is_outvoted or not self.doubt_of(server):
+                self.places[server].doubt = doubt
+
+    def _end_disputes_with(self, server: str) -> None:
+        for place in self.places.values():
+            if place.doubt and not place.doubt.is_outvoted and place.doubt.others == (server,):
+                place.doubt = None
+
+    def reinstate(self, entry: Reinstate, position: int) -> None:
+        if (doubt := self.doubt_of(entry.server)) and doubt.seen == entry.seen:
+            self.places[entry.server].doubt, self.places[entry.server].cleared = None, position
+
+    def doubt_of(self, server: str) -> Doubt | None:
+        return self.places[server].doubt if server in self.places else None
+
+    def is_outvoted(self, server: str) -> bool:
+        return bool((doubt := self.doubt_of(server)) and doubt.is_outvoted)
+
+    @property
+    def doubts(self) -> dict[str, Doubt]:
+        """Of the servers that are still in the run."""
+        present = self.at("serving", "draining")
+        return {name: doubt for name in present if (doubt := self.doubt_of(name))}
 
     def would_take(self, zones: Zones) -> bool:
         """Says whether a `Zoned` entry with these zones would count."""

@@ -44,6 +44,7 @@ from splitledger.protocol.entries import (
     Begun,
     Closed,
     DescribedPart,
+    Differed,
     Drain,
     Elect,
     Enlist,
@@ -70,6 +71,7 @@ from splitledger.protocol.entries import (
     Rearranged,
     Refuse,
     Refused,
+    Reinstate,
     Resume,
     Retire,
     Retired,
@@ -215,6 +217,12 @@ class State(msgspec.Struct, dict=True):
                 return self._rearrange(entry)
             case Zoned():
                 return self._take_zones(entry)
+            case Differed():
+                self.roster.judge(entry)
+                return []
+            case Reinstate():
+                self.roster.reinstate(entry, self.position)
+                return []
             case Elect():
                 return self._elect(entry)
             case Preside():
@@ -252,6 +260,8 @@ class State(msgspec.Struct, dict=True):
             return []
         if seal.lease_left_ms <= 0:
             return self._refuse(Refuse(save.step, "lease-expired"))
+        if self.roster.is_outvoted(save.server):
+            return self._refuse(Refuse(save.step, "miscomputed"))
         if not self._can_apply(save):
             return self._refuse(Refuse(save.step, "forbidden"))
         if self.roster.is_in_one_zone(save.shard):
@@ -282,7 +292,7 @@ class State(msgspec.Struct, dict=True):
         self.accounts[seal.first.hospital].group, saves = None, prepared.entry.saves
         if seal.lease_left_ms <= 0 or not self.can_save_together(saves):
             return []
-        if self.roster.is_in_one_zone(saves[0].shard):
+        if self.roster.is_in_one_zone(saves[0].shard) or self.roster.is_outvoted(saves[0].server):
             return []
         weight, members = min(self._weights_of(saves)), []
         for place, each in enumerate(map(self._save, saves)):

@@ -26,6 +26,7 @@ Reason = Literal[
     "fenced",  # the hospital restarted or was retired
     "non-finite",
     "model-failed",  # the trunk's code raised an exception, which is in the server's log
+    "miscomputed",  # another server had another result, or its server has been outvoted
     "not-durable",  # too few disks took its record
     "not-found",
     "starting",  # the server has yet to build a closed job's network
@@ -97,6 +98,14 @@ def private_digest(secret: bytes, data: Buffer) -> bytes:
     """For what stays in a hospital. Unkeyed, a digest would let others test guesses at labels."""
     key = blake3(secret, derive_key_context="splitledger private digest").digest()
     return blake3(data, key=key).digest(16)
+
+
+def of_the_gradient(voted: bytes) -> bytes:
+    """Returns the part of a vote's `private_digest` that stands for the hospital's gradient.
+
+    The rest may stand for the step's inputs instead: see `hospital/wrong_steps.py`.
+    """
+    return voted[:12]
 
 
 def first_chain_hash(run: str) -> bytes:

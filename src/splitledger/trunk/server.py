@@ -61,6 +61,7 @@ from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.coordination.attendance import Attendance
 from splitledger.trunk.coordination.coordinator import Coordinator
 from splitledger.trunk.coordination.election import Election
+from splitledger.trunk.differences import Differences
 from splitledger.trunk.keeper import Keeper, ServerPorts
 from splitledger.trunk.log.feeds import Feeds
 from splitledger.trunk.membership.detours import Detours
@@ -72,13 +73,16 @@ from splitledger.trunk.passes.admission import Admission
 from splitledger.trunk.passes.computing import Computing
 from splitledger.trunk.passes.groups import Groups
 from splitledger.trunk.passes.lanes import Lanes
+from splitledger.trunk.passes.polls import Witnesses
 from splitledger.trunk.passes.proposals import Proposals
+from splitledger.trunk.passes.repeats import Repeats
 from splitledger.trunk.passes.saving import Saving
 from splitledger.trunk.passes.serving import Passes
 from splitledger.trunk.passes.shares import ENTRY_BYTES, Shares
 from splitledger.trunk.passes.statistics import Statistics
 from splitledger.trunk.passes.timings import Timings
 from splitledger.trunk.passes.watch import Watch
+from splitledger.trunk.passes.witness import Witness
 from splitledger.trunk.probes import Probes
 from splitledger.trunk.share import Closing
 
@@ -126,8 +130,9 @@ class TrunkServer(Keeper):
         self._sums = sums = Sums(
             model, weights_bytes, peers, replicas, blobs, network, workers, waits, ports.aside
         )
-        self._checker = Checker(archive, replicas, versions, states, sums)
-        checks = Checks(archive, peers, versions, self._checker, network, waits)
+        self._checker = Checker(archive, replicas, versions, states, sums, name)
+        self._differences = differences = Differences(name, archive, reader)
+        checks = Checks(archive, peers, versions, self._checker, network, waits, differences)
         self._rounds = Rounds(
             job.round_steps, archive, reader, peers, replicas, versions, states, sums, checks
         )
@@ -145,6 +150,11 @@ class TrunkServer(Keeper):
             archive, reader, attachment.hand_in, self._tasks, self._relay
         )
         self._watch = Watch(archive)
+        witnesses = Witnesses(peers, network, differences)
+        self._repeats = repeats = Repeats(
+            model, state, self._budget, witnesses, workers, job.training.check_every_pass
+        )
+        self._budget.wants_a_copy = repeats.wants_a_copy
         self._groups = Groups(
             *(model, weights_bytes, usual_members(job, weights_bytes), job.round_steps),
             most_stored_gradients(job, weights_bytes),
@@ -156,6 +166,7 @@ class TrunkServer(Keeper):
             lambda: attachment.is_in_touch,
             lambda: self._load() >= 0.5,  # as it has credits for twice the passes that it computes
             self._tasks,
+            repeats=repeats,
         )
         self.share_with(open_jobs=1)
         self._admission = admission = Admission(
@@ -171,7 +182,10 @@ class TrunkServer(Keeper):
         self._statistics = Statistics(state, replicas)
         saving = Saving(name, self._groups)
         self._computing = Computing(
-            model, admission, versions, saving, self._statistics, ports.passes, job.lease_s
+            model, admission, versions, saving, self._statistics, ports.passes, job.lease_s, repeats
+        )
+        self._witness = Witness(
+            model, archive, admission, versions, ports.passes, workers, self._may_witness
         )
         timings = Timings(
             state,
@@ -233,7 +247,7 @@ class TrunkServer(Keeper):
         """Serves until it is cancelled, or raises `FatalError` or `DamagedError` in a group."""
         async with self._tasks:
             await race(
-                self._tell_of_lacking_zones(),
+                self._tell_of_lacking_servers(),
                 self._network.serve(self._answer),
                 self._reader.run(),
                 self._reader.comparisons.run(),
@@ -242,6 +256,7 @@ class TrunkServer(Keeper):
                 self._admission.run(),
                 self._watch.run(),
                 self._groups.run(),
+                self._differences.run(),
                 self._rounds.watch(),
                 self._states.stand_by(self._election.is_next, self._versions.weights_bytes),
                 self._snapshots.keep_holding(),
@@ -267,12 +282,15 @@ class TrunkServer(Keeper):
         """Whether this turn began after zones were named that the log has yet to take."""
         return self._state.roster.machines.zones.named_s < self._ports.zoned_s
 
-    async def _tell_of_lacking_zones(self) -> None:
+    async def _tell_of_lacking_servers(self) -> None:
         words = (
             "a trunk server in a second zone, as every step is kept in two. Start such a server, "
             "and add it to this job with `splitledger add-server` if `status` does not list it"
         )
-        with self._ports.waits.on(lambda: words * (self._lacks_zones and self._reader.ready)):
+        with (
+            self._ports.waits.on(lambda: words * (self._lacks_zones and self._reader.ready)),
+            self._ports.waits.on(lambda: self._repeats.lack() * self._attachment.is_in_touch),
+        ):
             await asyncio.Event().wait()
 
     async def _coordinate_when_elected(self) -> None:
@@ -333,6 +351,8 @@ class TrunkServer(Keeper):
                 await self._passes.train(channel, opening)
             case messages.Lane():
                 await self._admission.lanes.carry(channel, opening)
+            case messages.Recompute() if self._peers.is_outvoted(self._name):
+                raise DeclinedError("not-ready")
             case messages.Recompute():
                 with self._attendance.recomputing(channel):
                     await self._passes.recompute(channel, opening)
@@ -355,6 +375,8 @@ class TrunkServer(Keeper):
                 await self._sums.answer(channel, opening)
             case messages.CheckRound():
                 await self._checker.answer(channel, opening)
+            case messages.RepeatPass() | messages.RepeatSum():
+                await self._witness.answer(channel, opening)
             case messages.Version() | messages.FetchVersion():
                 await self._versions.answer(channel, opening)
             case messages.CheckIn():
@@ -450,9 +472,12 @@ class TrunkServer(Keeper):
     def _to_be_pruned(self) -> int:
         return self._pruning.due()
 
+    def _may_witness(self) -> bool:
+        return self._attachment.is_in_touch and not self._differences.is_outvoted
+
     def _credits_to_offer(self) -> int:
         state, peers = self._state, self._peers
-        if self._lacks_zones:
+        if self._lacks_zones or self._differences.is_outvoted or self._repeats.lack():
             return 0
         # A server that has had no coordinator cannot tell, and must not hold up its next one.
         if (self._stranding.is_stranded or peers.lack_room) and self._attachment.is_in_touch:

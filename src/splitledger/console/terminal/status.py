@@ -17,6 +17,7 @@ from splitledger.console.limited_by import for_now
 from splitledger.hospital.traffic import SentBytes, in_words
 from splitledger.monitoring.escaping import one_line
 from splitledger.process import waiting_for
+from splitledger.protocol import verdicts
 from splitledger.protocol.entries import Limit
 from splitledger.protocol.limits import describe_rest
 from splitledger.protocol.messages import RaftRole, Status
@@ -76,6 +77,7 @@ def describe(
             yield f"{name}: {stage}does not answer"
         else:
             state = "ready" if status.ready else "not ready"
+            state = "outvoted" if newest.roster.is_outvoted(name) else state
             if status.closed and is_open:
                 state = "keeps the job closed, although other servers run it"
             held = f"{status.held_bytes >> 20} of {job.trunk_memory_mib} MiB"
@@ -100,6 +102,8 @@ def describe(
     slow = {name: cause for each in statuses.values() if each for name, cause in each.slow.items()}
     for name, cause in sorted(slow.items()):
         yield one_line(f"{name} is slow beside its peers, and is spared work: {SYMPTOMS[cause]}")
+    for name, doubt in newest.roster.doubts.items():
+        yield one_line(verdicts.describe(name, doubt, str(folder.root)))
     for number, snapshot in enumerate(newest.snapshots):
         yield describe_snapshot(number, snapshot)
     present = [name for name in job.nodes if name not in newest.retired]

@@ -17,6 +17,10 @@ def exposition(overview: Overview, *beside: Overview) -> bytes:
     for name in [each.name for each in overview.servers] + [m.name for m in overview.members]:
         words = "1 if the server or member is slow beside its peers"
         metrics.gauge("node_slow", words, name in overview.slow, node=name)
+    for name in (each.name for each in overview.servers):
+        words = "1 if the server is outvoted, or differs from another in its results"
+        differs = any(name in job.doubts for job in (overview, *beside))
+        metrics.gauge("server_differs", words, differs, server=name)
     for member in overview.members:
         if member.raft_role != "unknown":
             votes, leads, name = not member.trouble, member.raft_role == "leader", member.name

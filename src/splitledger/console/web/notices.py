@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from splitledger.console.terminal.status import some_of
 from splitledger.console.web.health import UNHEALTHY
 from splitledger.console.web.overview import Notice, Overview
+from splitledger.protocol import verdicts
 from splitledger.protocol.stragglers import SYMPTOMS
 from splitledger.storage.room import LEAST_FREE_BYTES
 
@@ -44,6 +45,9 @@ def notices(overview: Overview, obstacle: str | None) -> Iterator[Notice]:
         fix = f"The others do its work, because {SYMPTOMS[cause]}. Check that machine."
         yield Notice(False, f"{name} is slow", fix)
     folder = f"DIR/jobs/{overview.job}" if overview.job else "DIR"
+    for name, doubt in overview.doubts.items():
+        title = f"{name} computes wrongly" if doubt.is_outvoted else f"{name} may compute wrongly"
+        yield Notice(False, title, f"{verdicts.describe(name, doubt, folder)}.")
     if overview.phase == "paused":
         yield Notice(False, "The run is paused", f"To continue, run `splitledger resume {folder}`.")
     for snapshot in overview.snapshots:

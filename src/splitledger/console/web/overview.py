@@ -18,6 +18,7 @@ from splitledger.ledger.member.rules import QUORUM
 from splitledger.protocol.bottlenecks import Bottleneck
 from splitledger.protocol.messages import Cause, RaftRole, Vitals
 from splitledger.protocol.steps import Reason
+from splitledger.protocol.verdicts import Doubt
 from splitledger.trunk.replicas.placement import FEWEST_REPLICAS
 
 _QUICK_S = 2.0  # between two looks, each of which finds a new step
@@ -107,6 +108,7 @@ class Overview(msgspec.Struct):
     job: str = ""  # its name, unless it is the first
     does_queue_need_operator: bool = False
     slow: dict[str, Cause] = {}  # the servers and members that are slow beside their peers
+    doubts: dict[str, Doubt] = {}  # of the servers that have computed differently from others
     read_at: float | None = None  # when the console last had the whole log
     unwatched: list[tuple[float, float]] = []  # times in which it could not read the log
     has_few_servers: bool = False  # those that are seen to work are too few to keep a step
@@ -207,6 +209,7 @@ def _overview(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
         samples=chronicle.samples,
         learning=_learning(job, chronicle),
         slow={name: cause for each in look.vitals.values() for name, cause in each.slow.items()},
+        doubts=state.roster.doubts,
         read_at=chronicle.read_at,
         unwatched=chronicle.unwatched,
         has_few_servers=has_few_servers,

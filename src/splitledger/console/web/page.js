@@ -24,6 +24,7 @@ const REASONS = {
   "fenced": "its hospital started again",
   "non-finite": "the loss or a gradient was not finite",
   "model-failed": "the trunk's code raised an exception",
+  "miscomputed": "another server had another result",
   "not-durable": "too few disks took its record",
   "forbidden": "it broke the protocol's rules",
   "pruned": "it read a version that is no longer kept",

@@ -11,13 +11,15 @@ and if it is elected before the log has that round, it ends the round there too.
 import logging
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from splitledger.concurrency import Signal, race
 from splitledger.config.timing import ANSWER_S
 from splitledger.protocol.entries import Saved
-from splitledger.protocol.messages import CheckRound, Version
+from splitledger.protocol.messages import CheckRound, RoundDigests, Version
 from splitledger.protocol.models import Buffer, ModelError
 from splitledger.protocol.ports import Channel, DeclinedError
-from splitledger.protocol.steps import Blob
+from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk.aggregation.states import OtherBitsError, States
 from splitledger.trunk.aggregation.sums import Sum, Sums
 from splitledger.trunk.aggregation.versions import Versions
@@ -34,6 +36,7 @@ class Checker:
     _versions: Versions
     _states: States
     _sums: Sums
+    _name: str
 
     def __post_init__(self) -> None:
         self._state = self._log.state
@@ -73,11 +76,15 @@ class Checker:
         except (OtherBitsError, ModelError) as error:
             log.error("cannot check round %d. %s", version, error)
             self._states.forget()
-            raise DeclinedError("model-failed") from None
+            if isinstance(error, ModelError):
+                raise DeclinedError("model-failed") from None
+            # It differs from the log, and so must not seem to agree with any other server.
+            own = digest(self._name.encode())
+            return await channel.send(RoundDigests(own, own, own))
         if made is None:
             raise DeclinedError("not-ready")
         self._versions.offer(Version(version), made.served, made.digests.served)
-        await channel.send(made.digests)
+        return await channel.send(replace(made.digests, differing=summed.differing))
 
     async def _until_ready(self, request: CheckRound, steps: list[Saved]) -> Sum | None:
         """Does all that may be given up halfway. A round that is being applied may not."""

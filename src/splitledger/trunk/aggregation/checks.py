@@ -9,14 +9,15 @@ trunk whose state is slow to make again has a second, in a third zone, so that a
 can be lost without a pause. If the answers fail, differ or are late, a further server is asked.
 
 A server that differs from two others is *doubted*: it makes its next round from the checkpoint, and
-checks its helpers. If it differs even then, the fault is its own, and it is named. Where nobody
-agrees, all are doubted. A coordinator that is always wrong is replaced like one that is slow.
+checks its helpers. If it or a helper differs even then, the fault is that server's own, and the log
+is told (`protocol/verdicts.py`). Where nobody agrees, all are doubted.
 """
 
 import asyncio
 import contextlib
 import logging
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -24,15 +25,17 @@ from msgspec.structs import replace
 
 from splitledger.concurrency import Signal, Waits, now_s, race, stop
 from splitledger.config.timing import RETRY_S, SUSPECT_S
-from splitledger.protocol.entries import Saved
+from splitledger.protocol.entries import Differed, Saved
 from splitledger.protocol.messages import CheckRound, RoundDigests, Side
 from splitledger.protocol.ports import LinkError, Network
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
+from splitledger.protocol.verdicts import sides_by
 from splitledger.trunk.aggregation.checker import Checker
 from splitledger.trunk.aggregation.sides import sides_of
 from splitledger.trunk.aggregation.states import needs_a_standby
 from splitledger.trunk.aggregation.sums import SHUNNED_S
 from splitledger.trunk.aggregation.versions import Versions
+from splitledger.trunk.differences import Differences
 from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas.placement import FEWEST_REPLICAS, patience_s
@@ -51,6 +54,7 @@ class Check:
 
     own: CheckRound  # with the coordinator's side
     steps: list[Saved]
+    seen: int = 0  # as in `Differed`
     asked: dict[str, _Asked] = field(default_factory=dict)
     answers: dict[str, RoundDigests | None] = field(default_factory=dict)  # None if it has failed
     agreed: RoundDigests | None = None
@@ -70,6 +74,7 @@ class Checks:
     _checker: Checker
     _network: Network
     _waits: Waits
+    _differences: Differences
 
     def __post_init__(self) -> None:
         self._state = self._log.state
@@ -80,6 +85,7 @@ class Checks:
         self._waited_s = 0.0  # for the last round's checker, after this server was done
         self._hearing: set[asyncio.Task[None]] = set()
         self._heard = Signal()
+        self._against_it: Differed | None = None  # since its last round that was confirmed
 
     def end_of(self, version: int, start: int) -> int | None:
         """Returns where a round should end, if a checker may have applied it already."""
@@ -92,6 +98,7 @@ class Checks:
         sides = sides_of(steps, appliers, self._is_able, peers.machines, turn)
         side = self._side(peers.name, sides[peers.name])
         check = Check(CheckRound(version, steps[0].index, steps[-1].index + 1, side), steps)
+        check.seen = self._state.position
         self._checker.note(check.own)
         for server in self._usual:
             self._ask(check, server, sides[server])
@@ -111,16 +118,29 @@ class Checks:
                 for server in self._awaited(check):
                     self._rest(server, SUSPECT_S)
                     wait_s, self._waited_s = 2 * wait_s, now_s() - began_s
-                if not await self._ask_another(check, candidates):
+                if not await self._ask_another(check, own, candidates):
                     return False
                 late_s = now_s() + wait_s
         self._waited_s = now_s() - began_s
         # A doubted checker needs the round's gradients for longer, and the log would free them.
         doubted = [each for each in self._awaited(check) if check.asked[each].side.is_doubted]
         await self._heard.until(lambda: check.answers.keys() >= {*doubted}, late_s - now_s())
-        check.agreed = own
+        check.agreed, self._against_it = own, None
         self._heard.notify()
         return True
+
+    def outvote(self, check: Check, servers: Iterable[str]) -> None:
+        """These have differed in a round that is agreed, and no helper can be the cause."""
+        agreeing = (each for each, theirs in check.answers.items() if theirs == check.agreed)
+        side = self._peers.name, *agreeing
+        for server in servers:
+            self._differences.report(Differed("round", (side, (server,)), check.seen))
+
+    def give_in(self) -> bool:
+        """For a coordinator that cannot even make the log's rounds. Says whether it is outvoted."""
+        if self._against_it:
+            self._differences.report(self._against_it)
+        return self._differences.is_outvoted
 
     async def give_up(self) -> None:
         """Ends all checks that are under way."""
@@ -148,11 +168,16 @@ class Checks:
         others = [
             each for each in peers.successors(peers.name) if peers.is_live(each) or each in keepers
         ]
+        sound = [each for each in others if not peers.is_outvoted(each)]
         # None is known to be apart from a server that the zones leave out.
-        return sorted([*filter(is_apart, others)] or others, key=rank)
+        best = [*filter(is_apart, sound)] or sound
+        if best and not any(map(peers.is_live, best)):  # if an outvoted server agrees, that counts
+            best += [each for each in others if peers.is_outvoted(each) and peers.is_live(each)]
+        return sorted(best, key=rank)
 
     def _is_able(self, server: str) -> bool:
-        return self._peers.is_live(server) and not self._peers.is_slow(server)
+        peers = self._peers
+        return peers.is_live(server) and not (peers.is_slow(server) or peers.is_outvoted(server))
 
     def _is_fit(self, server: str) -> bool:
         return self._is_able(server) and self._resting_until_s.get(server, -math.inf) <= now_s()
@@ -168,7 +193,7 @@ class Checks:
             if server not in check.answers and self._failed_s.get(server, -math.inf) <= asked.at_s
         ]
 
-    async def _ask_another(self, check: Check, candidates: list[str]) -> bool:
+    async def _ask_another(self, check: Check, own: RoundDigests, candidates: list[str]) -> bool:
         """Returns False if no further answer could confirm this server's digests."""
         peers, helpers, taken = self._peers, check.own.side.helpers, check.helpers
         differing = {server: theirs for server, theirs in check.answers.items() if theirs}
@@ -176,7 +201,7 @@ class Checks:
         unasked.sort(key=lambda each: (not self._is_fit(each), each in helpers, each in taken))
         is_one_left = any(peers.is_live(each) and each not in helpers for each in unasked[:1])
         if len(differing) > 1 or (differing and not is_one_left):
-            self._note_difference(check, differing)
+            self._note_difference(check, own, differing)
             return False
         if not unasked:
             await asyncio.sleep(RETRY_S)
@@ -191,7 +216,9 @@ class Checks:
         self._ask(check, server, sides[server])
         return True
 
-    def _note_difference(self, check: Check, differing: dict[str, RoundDigests]) -> None:
+    def _note_difference(
+        self, check: Check, own: RoundDigests, differing: dict[str, RoundDigests]
+    ) -> None:
         are_alike = len(differing) > len(set(differing.values()))
         is_outvoted = are_alike and check.helpers.isdisjoint(differing)
         log.error(
@@ -202,6 +229,10 @@ class Checks:
             "this server" if is_outvoted and check.own.side.is_doubted else "these servers",
         )
         self._doubted |= {self._peers.name, *(() if is_outvoted else differing)}
+        differed = Differed("round", sides_by(differing | {self._peers.name: own}), check.seen)
+        self._against_it = differed if is_outvoted else None
+        if check.own.side.is_doubted and (is_outvoted or not are_alike):
+            self._differences.report(differed)
 
     def _side(self, applier: str, helpers: tuple[str, ...]) -> Side:
         is_doubted = applier in self._doubted
@@ -217,7 +248,8 @@ class Checks:
         """Goes on for a round or two after another checker has agreed."""
         request = replace(check.own, side=asked.side)
         theirs = await race(self._answer_of(server, request), self._until_past(request))
-        check.answers[server] = theirs
+        differing = theirs.differing if theirs else ()
+        check.answers[server] = theirs = theirs and replace(theirs, differing=())
         self._heard.notify()
         if not theirs and (asked.side.is_doubted or not check.agreed):
             self._rest(server, SUSPECT_S)
@@ -228,10 +260,12 @@ class Checks:
         if theirs == check.agreed:
             self._resting_until_s.pop(server, None)
             self._failed_s.pop(server, None)
+            self.outvote(check, differing)
         elif self._peers.is_live(server):
             self._versions.send(request.version, server)
         if theirs and theirs != check.agreed:
             self._doubt(server, request)
+            self.outvote(check, [server] * request.side.is_doubted)
 
     def _doubt(self, server: str, request: CheckRound) -> None:
         helpers = " or ".join(request.side.helpers)

@@ -25,7 +25,7 @@ from splitledger.protocol.points import reach
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, round_span
 from splitledger.protocol.steps import Blob
 from splitledger.trunk.aggregation.checks import Check, Checks
-from splitledger.trunk.aggregation.states import States
+from splitledger.trunk.aggregation.states import OtherBitsError, States
 from splitledger.trunk.aggregation.sums import Sum, Sums
 from splitledger.trunk.aggregation.versions import Versions
 from splitledger.trunk.log.archive import LogView
@@ -89,7 +89,12 @@ class Rounds:
         self._elected_s = now_s()
         while True:
             self._built_on = self._proposed = self._state.newest
-            await race(self._lead(), self._log.until(self._is_overtaken))
+            try:
+                await race(self._lead(), self._log.until(self._is_overtaken))
+            except* OtherBitsError:
+                if not self._checks.give_in():
+                    raise
+                await asyncio.Future()  # until it has been replaced
 
     def _is_due(self) -> bool:
         state = self._state
@@ -182,6 +187,8 @@ class Rounds:
                 storing.create_task(keep(Blob("state", str(version), checkpoint), copy))
             if not await self._checks.confirm(check, made.digests):
                 return False
+        if summed.differing:
+            self._checks.outvote(check, summed.differing)
         reach("trunk.round-recorded")
         self._proposed = Round(
             version, check.own.end, self._peers.name, summed.digest, made.digests.served, checkpoint

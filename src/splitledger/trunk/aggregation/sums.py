@@ -45,6 +45,7 @@ SHUNNED_S = 600.0  # for which a server that computes wrongly is done without
 class Sum(NamedTuple):
     data: Buffer  # in memory that the fork for rounds can read without a copy
     digest: bytes
+    differing: tuple[str, ...] = ()  # the helpers whose subtotals it has checked, and not used
 
 
 @dataclass
@@ -70,7 +71,7 @@ class Sums:
 
     async def total(self, steps: list[Saved], side: Side) -> Sum:
         """Returns a round's sum."""
-        total, shares = None, by_first_of_shard(steps)
+        total, shares, began_s = None, by_first_of_shard(steps), now_s()
         turns = [asyncio.Event() for _ in shares[:: self._at_once]]
         coming = [
             asyncio.create_task(self._subtotal(share, side, turns[place // self._at_once]))
@@ -87,7 +88,9 @@ class Sums:
         finally:
             await stop(*coming)
         assert total is not None
-        return Sum(total, await digest_by_chunks(total))
+        shunned_s = ((each, self._shunned_until_s.get(each, -math.inf)) for each in side.helpers)
+        differing = tuple(each for each, until_s in shunned_s if until_s >= began_s + SHUNNED_S)
+        return Sum(total, await digest_by_chunks(total), differing)
 
     async def answer(self, channel: Channel, request: AddUp) -> None:
         async with self._reading:

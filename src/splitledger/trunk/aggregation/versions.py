@@ -117,12 +117,19 @@ class Versions:
         allocate = shared_memory.allocate if self.weights_bytes > SMALL_BYTES else aligned_buffer
         return await receive_chunks(channel, allocate(self.weights_bytes))
 
+    async def receive(self, channel: Channel) -> tuple[Buffer, bytes]:
+        """Returns weights that come for one pass alone, and their digest."""
+        return await self._examine(await self._receive(channel))
+
     async def _take(self, version: int, weights: Buffer) -> None:
+        self._hold(version, await self._examine(weights))
+
+    async def _examine(self, weights: Buffer) -> _Offer:
         def examine() -> _Offer:
             return _Offer(self._model.shared(weights), digest(weights))
 
         is_small = len(weights) < _WORTH_A_THREAD_BYTES
-        self._hold(version, examine() if is_small else await self._workers.run(examine))
+        return examine() if is_small else await self._workers.run(examine)
 
     def _hold(self, version: int, offer: _Offer) -> None:
         self._offers.pop(version, None)
@@ -252,6 +259,12 @@ class Versions:
         if version == self.newest.version:
             return self.newest
         return await self._in_turn(self._serving, self._make_served, version)
+
+    async def without_rounds(self, version: int) -> Buffer | None:
+        """Returns that version's weights, unless rounds would have to be computed for them."""
+        is_quick = version in (0, self.newest.version)
+        served = await self.served_at(version) if is_quick else self._at_hand(version)
+        return served.weights if served else None
 
     async def to_score_on(self, hospital: str, version: int) -> Served:
         """A hospital asks for one version batch after batch, while the others ask for theirs.

@@ -195,11 +195,13 @@ class Coordinator:
     def _is_fit(self) -> bool:
         commits = self._commits.unanswered_s < timing().failover_s
         is_quick = self._name not in self._stragglers.causes and not self._echoes.blame_own_link
-        return self._reader.ready and commits and is_quick and self._closes_rounds()
+        is_sound = not self._state.roster.is_outvoted(self._name)
+        return self._reader.ready and commits and is_quick and is_sound and self._closes_rounds()
 
     def _able(self) -> list[str]:
-        live = filter(self._heard.__contains__, self._state.roster.at("serving"))
-        return [name for name in live if self._heard[name].health.ready]
+        roster = self._state.roster
+        live = filter(self._heard.__contains__, roster.at("serving"))
+        return [s for s in live if self._heard[s].health.ready and not roster.is_outvoted(s)]
 
     def _make_a_plan(self) -> None:
         if self._echoes.are_held_up:  # it would make itself everybody's home

@@ -63,7 +63,7 @@ class Election:
                 self._attachment.expect_a_call()
                 # The coordinator needs time to dial.
                 elections, stand_at_s = state.elections, now_s() + timing().failover_s
-            elif self._attachment.is_led or state.coordinator == self._peers.name:
+            elif self._attachment.is_led or not self._may_stand():
                 stand_at_s = now_s() + RETRY_S
             elif now_s() >= stand_at_s + CANDIDATES_APART_S * self._candidates_ahead():
                 is_wanted = await self._could_do_better() and await self._others_agree()
@@ -80,8 +80,11 @@ class Election:
 
     def is_next(self) -> bool:
         """Whether this server would be the first to stand, if the coordinator were lost now."""
-        may_stand = self._reader.ready and self._state.coordinator != self._peers.name
-        return may_stand and not self._candidates_ahead()
+        return self._reader.ready and self._may_stand() and not self._candidates_ahead()
+
+    def _may_stand(self) -> bool:
+        name = self._peers.name
+        return self._state.coordinator != name and not self._peers.is_outvoted(name)
 
     def _candidates_ahead(self) -> int:
         return self._peers.successors(self._state.coordinator).index(self._peers.name)

@@ -9,6 +9,8 @@ is a *straggler*, which the coordinator has found slow (`protocol/stragglers.py`
 no steps, is in no team, and is no hospital's home. The same holds for a server that is *late*
 (`protocol/echoes.py`).
 
+An *outvoted* server computes nothing, and is asked last (`protocol/verdicts.py`).
+
 A closed job's log can name no new server, and retire none. So `serve` says which servers there are.
 Those that the log does not name are *spares*. They come last in the ring, and so hold replicas only
 where the job has fewer than three machines or zones of its own left. Nor can that log take new
@@ -74,6 +76,7 @@ class Peers:
         ready = [server for server, health in self._healths.items() if health.ready]
         self.stragglers = heartbeat.stragglers
         slow = self.stragglers.causes.keys() | self.stragglers.late_s.keys()
+        slow |= set(filter(self.is_outvoted, ready))
         self.ready = [each for each in ready if not (self.is_draining(each) or each in slow)]
         missed = {*self._roster.places, *self._hosts} - self._healths.keys()
         self._missed_since_s = {name: self._missed_since_s.get(name, now_s()) for name in missed}
@@ -135,7 +138,8 @@ class Peers:
         """In the same order, but ending with the suspected, the slow and those not live."""
 
         def rank(server: str) -> tuple[bool, ...]:
-            return not self.is_live(server), self.is_slow(server), self.is_suspected(server)
+            doubts = self.is_outvoted(server), self.is_slow(server), self.is_suspected(server)
+            return not self.is_live(server), *doubts
 
         return sorted(dict.fromkeys(servers), key=rank)
 
@@ -191,12 +195,14 @@ class Peers:
     def unable(self) -> list[str]:
         """Returns the stragglers, the very late, and those that two heartbeats in a row missed.
 
-        Their keepalives may still reach a hospital, which would then wait for them.
+        Their keepalives may still reach a hospital, which would then wait for them. So may those of
+        an outvoted server, which is named too.
         """
         late = [s for s, late_s in self.stragglers.late_s.items() if late_s > timing().failover_s]
         since_s = now_s() - HEARTBEAT_S
         missed = [s for s in sorted(self._missed_since_s) if self.missed_since_s(s) < since_s]
-        unable = dict.fromkeys([*self.stragglers.causes, *late, *missed])
+        outvoted = filter(self.is_outvoted, self._roster.places)
+        unable = dict.fromkeys([*self.stragglers.causes, *late, *missed, *outvoted])
         return list(filter(self._roster.counts, unable))
 
     def lately_slow(self) -> dict[str, Cause]:
@@ -208,6 +214,11 @@ class Peers:
         """A server that is only late itself goes on serving, as a hospital may reach no other."""
         is_late = server in self.stragglers.late_s and server != self.name
         return is_late or server in self.stragglers.causes
+
+    def is_outvoted(self, server: str) -> bool:
+        """A closed job can reinstate nobody, so its last server may compute all the same."""
+        is_outvoted = self._roster.is_outvoted
+        return is_outvoted(server) and not (self._hosts and all(map(is_outvoted, self._hosts)))
 
     def is_suspected(self, server: str) -> bool:
         is_unready = server in self._healths and not self._healths[server].ready

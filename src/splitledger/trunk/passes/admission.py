@@ -93,6 +93,10 @@ class Admission:
         """How many steps wait for one."""
         return sum(claim.is_step for claim in self._timetable.waiting)
 
+    @property
+    def _is_anything_waiting(self) -> bool:
+        return bool(self._timetable.waiting or self.budget.ready or self.budget.to_repeat)
+
     def report(self, credits: int) -> Work:
         """A silent hospital is not slow, and may be as quick as ever when it returns."""
         lags_s = collections.defaultdict[str, float](float)
@@ -106,7 +110,7 @@ class Admission:
     async def run(self) -> None:
         """Looks when a claim is due, and now and then in case a pass has become late."""
         timetable, budget = self._timetable, self.budget
-        while await self._changed.until(lambda: timetable.waiting or budget.ready):
+        while await self._changed.until(lambda: self._is_anything_waiting):
             due_s = min(timetable.next_s, now_s() + timing().reclaim_s / 16)
             is_sooner = functools.partial(lambda at_s: timetable.next_s < at_s, due_s)
             if await self._changed.until(is_sooner, max(due_s - now_s(), _LEAST_S)):
@@ -125,7 +129,7 @@ class Admission:
 
     def look(self) -> None:
         """Grants what it can."""
-        if self._timetable.waiting or self.budget.ready:
+        if self._is_anything_waiting:
             self._timetable.grant(self._situation(), now_s())
             self._changed.notify()
 
@@ -187,6 +191,25 @@ class Admission:
                     timetable.voting.append(claim)
                 elif granted:  # or it was given its room just as it was sent away
                     self._note_end(claim, is_done)
+            self.look()
+
+    @contextlib.asynccontextmanager
+    async def admit_repeat(self) -> AsyncIterator[None]:
+        """Waits for the memory to repeat another server's work, and holds it for the block."""
+        budget, turn = self.budget, object()
+        budget.to_repeat.append(turn)
+        try:
+            self.look()
+            await self._changed.until(lambda: turn not in budget.to_repeat)
+            yield
+        except BaseException as error:
+            _free_buffers(error)
+            raise
+        finally:
+            if turn in budget.to_repeat:
+                budget.to_repeat.remove(turn)
+            else:
+                budget.repeats -= 1
             self.look()
 
     async def take_workspace(self, granted: Granted) -> None:

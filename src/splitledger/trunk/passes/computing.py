@@ -24,18 +24,25 @@ from splitledger.protocol.messages import (
     Measured,
     Recompute,
 )
-from splitledger.protocol.models import Buffer, Gradients, ModelError, TrunkModel, TrunkPass
+from splitledger.protocol.models import (
+    Buffer,
+    Gradients,
+    ModelError,
+    NonFiniteError,
+    TrunkModel,
+    TrunkPass,
+)
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import (
     Args,
     DeclinedError,
     R,
     Workers,
-    declined_if_non_finite,
 )
 from splitledger.protocol.steps import Step, microseconds
 from splitledger.trunk.aggregation.versions import Served, Versions
 from splitledger.trunk.passes.admission import Admission, Granted
+from splitledger.trunk.passes.repeats import Check, NonFinitePassError, Repeats
 from splitledger.trunk.passes.saving import Kept, Saving
 from splitledger.trunk.passes.statistics import Statistics
 from splitledger.trunk.passes.timings import timed
@@ -54,6 +61,7 @@ class Computing:
     _statistics: Statistics
     _workers: Workers
     _lease_s: float | None  # the job's
+    _repeats: Repeats
     computing_s: float = 0.0  # what going forward or backward has lately taken, queueing included
     repeated: int = 0  # the passes that have gone forward a second time
     backward: BackwardPasses = field(default_factory=BackwardPasses)
@@ -76,13 +84,19 @@ class Computing:
         if head_start and head_start[0].version >= served.version - 1:
             served = head_start[0]
         head_start.clear()
-        async with contextlib.aclosing(granted.payloads):
-            return await self._train_on(granted, served, activations, step, studies)
+        async with (
+            contextlib.aclosing(granted.payloads),
+            self._repeats.checking(granted, served, activations, studies) as check,
+        ):
+            return await self._train_on(check, activations, step)
 
-    async def _train_on(
-        self, granted: Granted, served: Served, activations: Buffer, step: Step, studies: int
-    ) -> Kept:
-        gradients, norm = await self._there_and_back(granted, served, activations, studies)
+    def note_non_finite(self, hospital: str) -> None:
+        self._repeats.note_non_finite(hospital)
+
+    async def _train_on(self, check: Check, activations: Buffer, step: Step) -> Kept:
+        granted, served, studies = check.granted, check.served, check.studies
+        gradients, norm = await self._there_and_back(granted, served, activations, studies, check)
+        check.has_given(gradients.of_activations, gradients.trunk_digest, norm)
         said = ActivationGradient(served.version, self._saving.named(step, gradients).digest)
         sending = asyncio.create_task(_download(granted, said, gradients.of_activations))
         try:
@@ -92,6 +106,7 @@ class Computing:
             await sending
         finally:
             await stop(sending)
+        await check.until_passed()
         return kept
 
     async def recompute(self, granted: Granted, request: Recompute, statistics: bytes) -> None:
@@ -167,13 +182,20 @@ class Computing:
         return await self._compute(self._model.forward, served.weights, activations)
 
     async def _there_and_back(
-        self, granted: Granted, served: Served, activations: Buffer, studies: int
+        self,
+        granted: Granted,
+        served: Served,
+        activations: Buffer,
+        studies: int,
+        check: Check | None = None,
     ) -> tuple[Gradients, float]:
         """Returns the gradients and the norm of the trunk's. The pass then has a workspace."""
         channel, said = granted.channel, Features(microseconds(granted.payloads.upload_s))
         # This list has the only reference to the graph, so emptying it frees the workspace.
         graph = [await self._forward(granted, served, activations)]
         granted.claim.drop_graph, features = graph.clear, graph[0].features
+        if check:
+            check.features = features
         try:
             with granted.hospitals_turn(), timed(granted, "head"):
                 await channel.send(said, features)
@@ -182,6 +204,8 @@ class Computing:
                 pulled = await channel.receive_payload(studies * self._model.cut.feature_bytes)
         finally:
             granted.claim.drop_graph = None
+        if check:
+            check.goes_backward(pulled)
         if not graph:
             self._note_repeat(channel.peer)
             graph.append(await self._forward(granted, served, activations))
@@ -214,9 +238,10 @@ class Computing:
         first_s = max(FIRST_LEASE_S, self._lease_s or 0)
         longest_s = first_s if usual_s is None else max(least_s, HUNG_TIMES * usual_s)
         try:
-            with declined_if_non_finite():
-                async with asyncio.timeout(longest_s):
-                    return await self._workers.run(function, *args)
+            async with asyncio.timeout(longest_s):
+                return await self._workers.run(function, *args)
+        except NonFiniteError:
+            raise NonFinitePassError from None
         except TimeoutError:
             log.warning("gives up a pass, which has been computing for %.0f s", longest_s)
             self._least_s[kind] = 2 * least_s

@@ -23,7 +23,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from splitledger.buffers import Recycler
-from splitledger.concurrency import Signal, now_s, race
+from splitledger.concurrency import Signal, both, now_s, race
 from splitledger.protocol.disk_needs import are_backed_up
 from splitledger.protocol.entries import MOST_MEMBERS, Save, SaveGroup
 from splitledger.protocol.lease import Lease
@@ -32,6 +32,7 @@ from splitledger.protocol.ports import DeclinedError, Workers
 from splitledger.protocol.steps import Blob, Reason, StepId, digest
 from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.passes.proposals import Proposals
+from splitledger.trunk.passes.repeats import Repeats
 from splitledger.trunk.passes.watch import Watch
 from splitledger.trunk.replicas.placement import Replicas
 
@@ -82,6 +83,7 @@ class Groups:
     _is_busy: Callable[[], bool]  # its processors have enough passes
     _tasks: asyncio.TaskGroup  # which outlasts any conversation
     _memory: Recycler = field(default_factory=Recycler)
+    repeats: Repeats | None = None  # which checks a sample of the sums
 
     def __post_init__(self) -> None:
         self._state = self._log.state
@@ -255,8 +257,9 @@ class Groups:
     def _savable_together(self, candidates: list[Member]) -> list[Member]:
         """Returns the first, and those that the log would save with it if it were asked now."""
         members = candidates[:1]
+        most = 2 if self.repeats and self.repeats.is_sum_due() else MOST_MEMBERS
         for member in candidates[1:]:
-            is_room = len(members) < min(self._round_steps, MOST_MEMBERS)
+            is_room = len(members) < min(self._round_steps, most)
             if is_room and self._state.can_save_together(_saves_of([*members, member])):
                 members.append(member)
         return members
@@ -284,8 +287,14 @@ class Groups:
                 self._shunned_until_s[hospital] = now_s() + SHUNNED_S
 
     async def _stored(self, members: list[Member]) -> SaveGroup:
-        total, sum_digest = await self._workers.run(self._add, [each.gradient for each in members])
-        shard = await self._store(Blob.gradient(members[0].step, sum_digest), total, members)
+        gradients = [each.gradient for each in members]
+        total, sum_digest = await self._workers.run(self._add, gradients)
+        storing = self._store(Blob.gradient(members[0].step, sum_digest), total, members)
+        until_s = min(each.lease.expires_s for each in members)
+        if self.repeats and (checking := self.repeats.check_of(gradients, sum_digest, until_s)):
+            shard, _ = await both(storing, checking)
+        else:
+            shard = await storing
         saves = tuple(replace(save, shard=shard) for save in _saves_of(members))
         return SaveGroup(saves, sum_digest)
 

@@ -1,0 +1,243 @@
+"""Has a sample of this server's passes and sums repeated elsewhere, before their steps are saved.
+
+One pass in `SAMPLE_STEPS` is checked, so a server that always errs is soon outvoted. Every pass is
+checked if the job asks for that, or while this server is in a dispute, and none is then saved
+unchecked. A hospital's next passes are also checked after one of them was not finite, or a faulty
+machine could make the hospital give up a sound batch.
+
+A pass overwrites its activations with their gradient, and a third server may yet need them. So a
+step that may be checked is granted a second room, for a copy (`protocol/budget.py`). The witness is
+called once the feature gradient is here, and computes while this server and the hospital go
+backward. `polls.py` asks, and `witness.py` answers.
+
+To check a group's sum, its gradients must travel, which is what groups are there to avoid. So the
+group that is sampled has only two steps. A job that checks every pass has no groups.
+"""
+
+import asyncio
+import collections
+import contextlib
+from collections.abc import AsyncIterator, Coroutine
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from splitledger.buffers import aligned_buffer
+from splitledger.concurrency import stop
+from splitledger.protocol.budget import Budget, Claim
+from splitledger.protocol.chunks import send_chunks
+from splitledger.protocol.messages import Content, Expecting, RepeatPass, RepeatSum
+from splitledger.protocol.models import Buffer, TrunkModel
+from splitledger.protocol.ports import Channel, DeclinedError, Workers
+from splitledger.protocol.state import State
+from splitledger.protocol.steps import digest, microseconds
+from splitledger.trunk.aggregation.versions import Served
+from splitledger.trunk.passes.admission import Granted
+from splitledger.trunk.passes.polls import Poll, Witnesses
+from splitledger.trunk.passes.witness import NON_FINITE, result_of
+from splitledger.trunk.replicas.placement import patience_s
+
+SAMPLE_STEPS = 64  # which costs 1.6% of the passes' arithmetic: see journal/faulty-servers.md
+DISPUTED_STEPS = 16  # that must be confirmed in a row, before a sample will do again
+_ALERT_STEPS = 4  # of a hospital, after one that was not finite
+_OWN_TIMES = 8  # as long as going one way takes here, a witness may take to compute
+
+
+class NonFinitePassError(DeclinedError):
+    """This server's own pass is not finite. A hospital declines with the same word."""
+
+    def __init__(self) -> None:
+        super().__init__("non-finite")
+
+
+@dataclass
+class Repeats:
+    _model: TrunkModel
+    _state: State
+    _budget: Budget
+    _witnesses: Witnesses
+    _workers: Workers
+    _checks_every_pass: bool
+
+    def __post_init__(self) -> None:
+        self._unchecked: dict[str, int] = {}  # steps since the last check of a pass, and of a sum
+        self._under_way: set[Poll] = set()  # of passes
+        self._owed = 0  # confirmations, in a dispute
+        self._standing: tuple[int | None, int] = None, 0  # as the log last had it
+        self._alerts: collections.Counter[str] = collections.Counter()
+
+    def lack(self) -> str:
+        """Returns what this server waits for, if it must check every pass and cannot."""
+        if not self._must_check():
+            return ""
+        if not self._budget.can_check:
+            return "memory for a copy of each step, to check every pass. Raise `trunk_memory_mib`"
+        if not self._witnesses.can_be_had(is_needed=True):
+            return "another trunk server that is not outvoted, to check each of its passes"
+        return ""
+
+    def wants_a_copy(self, claim: Claim) -> bool:
+        """Whether a step that is granted now is to have a second room."""
+        is_wanted = self._alerts[claim.hospital] > 0 or self._is_pass_due()
+        return self._must_check() or (is_wanted and self._witnesses.can_be_had(is_needed=False))
+
+    @contextlib.asynccontextmanager
+    async def checking(
+        self, granted: Granted, served: Served, activations: Buffer, studies: int
+    ) -> AsyncIterator["Check"]:
+        """The block computes the pass, and tells the check of it. It may raise "miscomputed"."""
+        claim, check = granted.claim, Check(self, granted, served, studies)
+        if claim.has_a_copy and self.wants_a_copy(claim):
+            check.activations = await self._copy(activations)
+        elif self._must_check():  # which has come about since its grant
+            raise DeclinedError("not-ready")
+        try:
+            yield check
+        except DeclinedError as error:
+            if error.reason == "non-finite":
+                await self._check_what_there_is(check, isinstance(error, NonFinitePassError))
+            raise
+        finally:
+            check.activations = None
+            await stop(*filter(None, [check.settling]))
+            if check.poll:
+                self._under_way.discard(check.poll)
+                await check.poll.aclose()
+
+    def note_non_finite(self, hospital: str) -> None:
+        self._alerts[hospital] = _ALERT_STEPS
+
+    async def _check_what_there_is(self, check: "Check", is_own: bool) -> None:
+        """Unless it `is_own`, the hospital has found that, perhaps because of wrong features."""
+        if check.pulled is None and (is_own or check.features):
+            self.begin(check)
+            await self.settle(check, NON_FINITE if is_own else digest(check.features))
+        elif is_own:
+            await self.settle(check, NON_FINITE)
+
+    def begin(self, check: "Check") -> None:
+        """Calls a witness, if this pass is to be checked."""
+        claim, served, activations = check.granted.claim, check.served, check.activations
+        seen, pulled = (self._state.position, self._state.chain_hash), check.pulled
+        is_checked = activations is not None and self.wants_a_copy(claim)
+        self._unchecked["pass"] = self._steps_since("pass") + 1
+        if activations is None or not is_checked:
+            return
+
+        async def send(channel: Channel, for_s: float) -> None:
+            sizes = check.studies, len(activations), pulled is not None
+            await channel.send(RepeatPass(seen, microseconds(for_s), served.version, *sizes))
+            lacks_version = (await channel.receive(Expecting)).lacks_version
+            for each in activations, pulled or b"", *[served.weights] * lacks_version:
+                await send_chunks(channel, Content(), each)
+
+        size_bytes = len(activations) + self._model.served_bytes
+        usual_s = patience_s(size_bytes) / 2 + _OWN_TIMES * self._budget.computing_s
+        times_s, is_needed = (usual_s, check.granted.expires_s), self._must_check()
+        check.poll = Poll(self._witnesses, "pass", seen[0], send, *times_s, is_needed)
+        check.steps_before = self._unchecked["pass"]
+        self._under_way.add(check.poll)
+        self._alerts[claim.hospital] = max(0, self._alerts[claim.hospital] - 1)
+
+    async def settle(self, check: "Check", own: bytes) -> None:
+        if not check.poll:
+            return
+        try:
+            if await check.poll.confirms(own):
+                self._unchecked["pass"] = max(0, self._steps_since("pass") - check.steps_before)
+                self._owed = max(0, self._owed - 1)
+        except DeclinedError:
+            self._owed = DISPUTED_STEPS if check.poll.has_differed else self._owed
+            raise
+        finally:
+            self._under_way.discard(check.poll)
+
+    def is_sum_due(self) -> bool:
+        """Whether the next group is to be checked, and so is to have only two steps."""
+        is_due = self._steps_since("sum") + 2 >= SAMPLE_STEPS or self._must_check()
+        return is_due and self._witnesses.can_be_had(is_needed=False)
+
+    def check_of(
+        self, gradients: list[Buffer], own: bytes, until_s: float
+    ) -> Coroutine[None, None, None] | None:
+        """Counts a group. Returns the check of its sum, if it is the sample."""
+        is_sample = len(gradients) == 2 and self.is_sum_due()
+        self._unchecked["sum"] = self._steps_since("sum") + len(gradients)
+        return self._check_sum(gradients, own, until_s) if is_sample else None
+
+    async def _check_sum(self, gradients: list[Buffer], own: bytes, until_s: float) -> None:
+        """Raises `DeclinedError` if a witness has another sum, and no third server has this one."""
+        seen, size_bytes = (self._state.position, self._state.chain_hash), len(gradients[0])
+
+        async def send(channel: Channel, for_s: float) -> None:
+            await channel.send(RepeatSum(seen, microseconds(for_s), size_bytes))
+            await channel.receive(Expecting)
+            for each in gradients:
+                await send_chunks(channel, Content(), each)
+
+        times_s = patience_s(2 * size_bytes) / 2, until_s
+        poll = Poll(self._witnesses, "sum", seen[0], send, *times_s, False)
+        async with contextlib.aclosing(poll):
+            if await poll.confirms(own):
+                self._unchecked["sum"] = 0
+
+    def _steps_since(self, work: str) -> int:
+        """A process that has just started cannot tell, so any saved step may have been its own."""
+        return self._unchecked.setdefault(work, min(SAMPLE_STEPS, self._state.saved))
+
+    def _is_pass_due(self) -> bool:
+        """About half of the passes that have a room will go backward before the next one does."""
+        coming = 1 + len(self._budget.held) // 2
+        return not self._under_way and self._steps_since("pass") + coming >= SAMPLE_STEPS
+
+    def _must_check(self) -> bool:
+        """A dispute that this server has no means to settle stops nothing."""
+        place = self._state.roster.places.get(self._witnesses.name)
+        standing = (
+            (place.doubt.seen if place.doubt else None, place.cleared) if place else (None, 0)
+        )
+        if standing != self._standing:
+            is_reinstated = standing[1] != self._standing[1]
+            self._standing = standing
+            self._owed = DISPUTED_STEPS if is_reinstated or standing[0] is not None else 0
+        is_disputed = self._owed > 0 and self._budget.can_check and bool(self._witnesses.others)
+        return self._checks_every_pass or is_disputed
+
+    async def _copy(self, activations: Buffer) -> Buffer:
+        room = self._model.room(len(activations)) or aligned_buffer(len(activations))
+        into, own = np.frombuffer(room, np.uint8), np.frombuffer(activations, np.uint8)
+        await self._workers.run(lambda: np.copyto(into, own))
+        return room
+
+
+@dataclass
+class Check:
+    """What one pass tells of itself. Most passes are not checked, and then this costs nothing."""
+
+    _repeats: Repeats
+    granted: Granted
+    served: Served
+    studies: int
+    activations: Buffer | None = field(default=None, repr=False)  # a copy
+    features: bytes = field(default=b"", repr=False)
+    pulled: Buffer | None = field(default=None, repr=False)
+    poll: Poll | None = None
+    steps_before: int = 0
+    settling: asyncio.Task[None] | None = None
+
+    def goes_backward(self, pulled: Buffer) -> None:
+        self.pulled = pulled
+        self._repeats.begin(self)
+
+    def has_given(self, of_activations: Buffer, trunk_digest: bytes, norm: float) -> None:
+        """The verdict does not wait for the download, so a stalled hospital delays no sample."""
+
+        async def settle() -> None:
+            own = await result_of(self.features, of_activations, trunk_digest, norm)
+            await self._repeats.settle(self, own)
+
+        self.settling = asyncio.create_task(settle()) if self.poll else None
+
+    async def until_passed(self) -> None:
+        if self.settling:
+            await self.settling
