@@ -191,6 +191,14 @@ class Fingerprint:
         content = batch.to_bytes(8) + b"".join(at.picture + at.labels for at in read)
         return digest(content)[:_STAMP_BYTES]
 
+    def inputs_of(self, batch: int) -> bytes:
+        """Stands for all that goes into a batch, with its stand-ins and its labels' protection."""
+        places = self._stand_ins.places_read(batch, self._places_in(batch)).tolist()
+        read = [(place, self._now[place].picture, self._now[place].labels) for place in places]
+        census = self._census or Census(0, [], {})
+        ranks = [census.ranks.get(place, 0) for place in places]
+        return digest(msgspec.msgpack.encode((read, census.studies, census.missing, ranks)))
+
     def require_as_trained(self, saved: Batches, trained: int) -> None:
         """The fingerprint may be lost or old, but a checkpoint knows what its steps have read."""
         stamps = (int.from_bytes(self.stamp_of(batch)) for batch in _every(saved))

@@ -20,6 +20,7 @@ from splitledger.hospital.gate import has_declined
 from splitledger.hospital.history import History, caught_up
 from splitledger.hospital.history_file import HistoryFile, HistoryWriter, progress_path
 from splitledger.hospital.home import differs_at
+from splitledger.hospital.remade import remade_part
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import Filed, Part, Saved, SettledPart
 from splitledger.protocol.messages import Follow, Item, News
@@ -78,6 +79,8 @@ def _is_on_disk(config: NodeConfig, part: Part) -> bool:
     files = {part_path(state, part.snapshot): part.digest}
     if isinstance(part, SettledPart):
         files[settlement_path(state, part.snapshot)] = part.settlement
+    if remade := remade_part(state, secret, part.snapshot, part.digest):
+        files = dict(zip(files, remade, strict=False))
     return files == {at: private_digest(secret, read_from_disk(at)) for at in files if at.exists()}
 
 

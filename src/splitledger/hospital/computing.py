@@ -1,6 +1,7 @@
 """The bytes and the arithmetic of a step that has been granted, up to its vote."""
 
 import asyncio
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from splitledger.concurrency import now_s, stop
@@ -20,6 +21,7 @@ class Work:
     stamp: bytes  # stands for the studies that it reads
     weights: bytes  # the hospital's, when it was submitted
     private_version: int  # how many saved steps those hold
+    inputs: Callable[[], bytes] = field(default=bytes, kw_only=True)  # see `Store.vouch`
     loss: float = field(default=0.0, init=False)
     # Of its upload, its download, and its computing here.
     longest_stage_s: float = field(default=0.0, init=False)
@@ -56,7 +58,8 @@ class Computing:
         recording = asyncio.create_task(self._record(work, gradient))
         try:  # the vote's line in the egress record is synced meanwhile
             read = exchange.said.version, work.private_version
-            vote = Vote(step, *read, exchange.said.trunk_digest, self._store.digest(gradient))
+            voted = self._store.vouch(step.id, gradient, work.inputs())
+            vote = Vote(step, *read, exchange.said.trunk_digest, voted)
             await exchange.vote(self._store.signer.signed(vote), turn=lambda: recording)
         finally:
             await stop(recording)

@@ -58,6 +58,7 @@ from splitledger.hospital.starts import (
 )
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import OtherStudiesError, Store, other_result
+from splitledger.hospital.wrong_steps import WrongSteps
 from splitledger.protocol.accounts import Batches, recount_problem
 from splitledger.protocol.entries import (
     Admitted,
@@ -126,6 +127,7 @@ class HospitalPorts:
     require_unchanged: Callable[[int], None] = lambda batch: None
     knows_its_studies: Callable[[], bool] = lambda: True  # as they were, so it notices any change
     stamp_of: Callable[[int], bytes] = lambda batch: b""  # stands for the studies in that batch
+    inputs_of: Callable[[int], bytes] = lambda batch: b""  # likewise, and a drop changes it too
     # Is called before it shares a score that counts towards the best epoch.
     note_judged: Callable[[], bytes] = lambda: b""  # returns the held-out studies' digest
     # Is called whenever it finds that the log has taken its secret.
@@ -191,6 +193,7 @@ class Hospital:
         )
         recomputer = Recomputer(name, job, model, workers, boundary, home)
         self._rebuilder = Rebuilder(in_flight, state, recomputer, waits, self._withdraw_waivers)
+        self._wrong_steps = WrongSteps(run, store, servers, recomputer, waits)
         self._overruns = Overruns(job, state, recomputer)
         self._refusals = Refusals(changed, waits, self._overruns)
         measuring = functools.partial(Measurement, model, workers, boundary)
@@ -455,6 +458,7 @@ class Hospital:
             step = Step(StepId(self._name, state.incarnation, sequence), self._next_batch())
             stamp = self._ports.stamp_of(step.batch)
             attempt = Attempt(step, stamp, state.states[-1], state.applied, self._gauge.lease_s)
+            attempt.inputs = functools.partial(self._ports.inputs_of, step.batch)
             self._history.submitted(step)
             reach("hospital.submitted")
             task = self._tasks.create_task(self._make(attempt, next_may_ask))
@@ -663,16 +667,25 @@ class Hospital:
         if not (self._rebuilder.is_under_way or self._has_joined):
             await self._report_ahead()  # a rebuild is long, and may turn out to be impossible
         try:
-            gradient = await self._rebuilder.recompute(save, lost)
+            again = await self._rebuilder.recompute(save, lost)
         except (LostVersionError, DroppedError):
             await self._in_attendance(self._mirror.consult())
             await go_on_from_a_start(self._store, self._ports.records, self._home)
             raise
-        if self._store.digest(gradient) != save.private_digest:
-            step, batch = save.step.id.text(self._run), save.step.batch
-            what = f"Step {step} (batch {batch}), which {save.server} computed,"
-            raise self._blame(what, [batch])
-        return gradient
+        if self._wrong_steps.is_as_saved(save, again.gradient):
+            return again.gradient
+        if self._has_inputs_of(save) and (
+            right := await self._wrong_steps.gradient_for(save, again)
+        ):
+            return right
+        step, batch = save.step.id.text(self._run), save.step.batch
+        raise self._blame(f"Step {step} (batch {batch}), which {save.server} computed,", [batch])
+
+    def _has_inputs_of(self, save: Save) -> bool:
+        """Made-up studies have no digests, as they follow from the job."""
+        if inputs := self._ports.inputs_of(save.step.batch):
+            return self._store.are_inputs_of(save, inputs)
+        return self._ports.knows_its_studies()
 
     def _blame(self, what: str, batches: list[int]) -> FatalError:
         """Returns the error for work on these batches that no longer gives the log's result."""

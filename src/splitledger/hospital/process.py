@@ -251,6 +251,7 @@ async def _take_part(
             if fingerprint:
                 ports = replace(ports, require_unchanged=fingerprint.require_unchanged)
                 ports = replace(ports, note_judged=note_judged, stamp_of=fingerprint.stamp_of)
+                ports = replace(ports, inputs_of=fingerprint.inputs_of)
             accepted = gate.as_accepted(job)
             hospital = Hospital(
                 config.name, config.run, accepted, terms, model, secret, voucher, ports, policy

@@ -36,6 +36,7 @@ class Recomputed(NamedTuple):
     gradient: bytes = b""
     said: ActivationGradient = ActivationGradient(0, b"")  # of the trunk's gradient
     took_s: float = 0.0  # from its grant on, as a lease is timed
+    server: str = ""
 
 
 @dataclass
@@ -49,16 +50,21 @@ class Recomputer:
     _boundary: Boundary
     _home: HomeServer
 
-    async def saved_step(self, save: Save, state: bytes) -> Recomputed:
-        """On the hospital's `state` and the trunk's version that the step read at the time."""
+    async def saved_step(self, save: Save, state: bytes, later: int = 0) -> Recomputed:
+        """On the hospital's `state` and the trunk's version that the step read at the time.
+
+        It goes to the server that comes so much `later` than the one whose turn it is.
+        """
         batch = save.step.batch
         try:
             with sending_for("rebuilding"):
-                return await self.compute(batch, state, save.version, "rebuild its weights")
+                return await self.compute(batch, state, save.version, "rebuild its weights", later)
         except NonFiniteError:
             return Recomputed()  # it was finite at the time, so this matches no digest
 
-    async def compute(self, batch: int, state: bytes, version: int, purpose: str) -> Recomputed:
+    async def compute(
+        self, batch: int, state: bytes, version: int, purpose: str, later: int = 0
+    ) -> Recomputed:
         run, studies = self._workers.run, self._job.batch_studies(self._hospital, batch)
 
         async def through(server: str) -> Recomputed:
@@ -70,9 +76,9 @@ class Recomputer:
                 feature_gradient = await run(own.turn, await exchange.features())
                 activation_gradient = await exchange.turn_back(feature_gradient)
             gradient = await run(own.finish, activation_gradient)
-            return Recomputed(gradient, exchange.said, now_s() - granted_s)
+            return Recomputed(gradient, exchange.said, now_s() - granted_s, server)
 
-        turn = version // CHECKPOINT_ROUNDS
+        turn = version // CHECKPOINT_ROUNDS + later
         return await self._home.insist(f"the trunk, to {purpose}", through, turn)
 
     async def statistics(self, state: bytes, version: int, batches: list[int]) -> bytes:
@@ -113,8 +119,8 @@ class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
         self._began_s = self._told_s = 0.0
         self._first_heard = 0
 
-    async def recompute(self, save: Save, later: Iterable[Save]) -> bytes:
-        """The gradient of `save`, the next to be applied. `later` will be asked for after it."""
+    async def recompute(self, save: Save, later: Iterable[Save]) -> Recomputed:
+        """The result of `save`, the next to be applied. `later` will be asked for after it."""
         if not self.is_under_way:  # one wait for all steps, as each is too short to be reported
             self._wait.enter_context(self._waits.on(lambda: self._progress))
             self.is_under_way, self._progress = True, _REBUILT
@@ -127,7 +133,7 @@ class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
             if len(self._begun) >= self._in_flight or not self._state.can_compute(each):
                 break
             self._begin(each)
-        return (await self._begun.pop(save)).gradient
+        return await self._begun.pop(save)
 
     def end(self) -> None:
         self._wait.close()

@@ -135,6 +135,10 @@ class Servers:
         finally:
             self._is_trying, self._unreached = False, set()
 
+    def forget_failures(self) -> None:
+        """For a rebuild that needs another server. It takes in no news, which would do the same."""
+        self._failed_s.clear()
+
     def leave_home(self) -> None:
         """Though it has not failed."""
         self.home = self._any()

@@ -114,7 +114,9 @@ class OwnParts:
             if part.snapshot in state.parts and filed.version is not None:
                 state.versions[part.snapshot] = filed.version
                 state.trunks[part.snapshot] = part.digest
-        elif part.digest == state.parts[part.snapshot]:
+        elif part.digest == state.parts[part.snapshot] or self._is_remade(part):
+            if self._is_remade(part):
+                state.remade[part.snapshot] = part.digest
             if settlement:
                 state.settlements[part.snapshot] = settlement
             state.unfiled.remove(part.snapshot)
@@ -123,6 +125,11 @@ class OwnParts:
                 state.statistics[part.snapshot] = part.statistics
         else:
             raise FatalError(f"This hospital's weights differ from its snapshot {part.snapshot}.")
+
+    def _is_remade(self, part: Part) -> bool:
+        """Whether its own part differs because of a step that was saved wrongly."""
+        state = self._store.state
+        return state.parted_at is not None and part.digest != state.parts[part.snapshot]
 
     async def settlement_in(self, part: SettledPart) -> bytes | None:
         """Returns the settlement that the log names, or None if that cannot be made again."""
@@ -137,7 +144,7 @@ class OwnParts:
             again = await self._settle(snapshot, weights, part.statistics)
         except NonFiniteError:
             again = b""  # it was finite at the time, so this matches no digest
-        if digest(again) != part.settlement:
+        if digest(again) != part.settlement and not (again and self._is_remade(part)):
             batches = self._store.state.unmeasured.get(snapshot, [])
             raise self._blame(f"The settlement of snapshot {snapshot}", batches)
         await self._settlement_files.write(snapshot, again)

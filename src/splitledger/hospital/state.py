@@ -53,6 +53,8 @@ class HospitalState(msgspec.Struct):
     has_withheld: bool = False  # some of their scores, by its policy at the time
     final_snapshot: int | None = None
     scored: bool = False  # on the final snapshot, which is the last thing that it does
+    parted_at: int | None = None  # applied steps, if it has rebuilt past a wrong one after them
+    remade: dict[int, bytes] = {}  # by snapshot: the log's digest, of parts that differ since then
     paused: bool = False
     addresses: dict[str, str] = {}  # of the servers that were added to the run
     terms: Begin | None = None  # its own, once the log has shown that they are the run's

@@ -22,7 +22,7 @@ from splitledger.protocol.entries import Save, Score, encode
 from splitledger.protocol.models import HospitalModel
 from splitledger.protocol.ports import DamagedError, Records, Row
 from splitledger.protocol.signatures import Signer
-from splitledger.protocol.steps import StepId, first_chain_hash, private_digest
+from splitledger.protocol.steps import StepId, first_chain_hash, of_the_gradient, private_digest
 
 CHECKPOINT_FACTS = 32
 STARTS, RESUMES, REWOUND = "starts", "resumes", "rewound"  # see `starts.py`
@@ -33,6 +33,7 @@ BEFORE_DROP = "before-drop"  # by the facts heard: see `dropping.py`
 WAIVERS = "waivers"  # says whether the log may have a waiver of this hospital in force
 DOUBTED = "doubted"  # by snapshot: the older parts that were found damaged
 CHECKED_AT_START = 8  # snapshots. The older ones are checked beside training.
+_SEAL_BYTES = 4  # that `of_the_gradient` leaves. They guard against accidents only.
 TABLES = ("checkpoint", "gradients", "snapshots", "scores", *STARTING_POINTS, REWINDS)
 
 
@@ -117,6 +118,21 @@ class Store:
         """Keyed by the hospital's secret, so it may leave."""
         return private_digest(self._secret, data)
 
+    def vouch(self, step: StepId, gradient: bytes, inputs: bytes) -> bytes:
+        """Returns a vote's digest. If the step's `inputs` are known, its last bytes are theirs."""
+        whole = self.digest(gradient)
+        return of_the_gradient(whole) + self._seal_on(step, inputs) if inputs else whole
+
+    def is_gradient_of(self, save: Save, gradient: bytes) -> bool:
+        return of_the_gradient(self.digest(gradient)) == of_the_gradient(save.private_digest)
+
+    def are_inputs_of(self, save: Save, inputs: bytes) -> bool:
+        return save.private_digest.endswith(self._seal_on(save.step.id, inputs))
+
+    def _seal_on(self, step: StepId, inputs: bytes) -> bytes:
+        """It is new for each run and step, so no server can tell which batches a drop changes."""
+        return self.digest(encode(("inputs", self.signer.key, step, inputs)))[:_SEAL_BYTES]
+
     async def record(self, step: StepId, gradient: bytes, stamp: bytes = b"") -> None:
         """The `stamp` stands for the studies from which the gradient was computed."""
         key = _key(step.incarnation, step.sequence)
@@ -130,7 +146,7 @@ class Store:
         step = save.step.id
         stored = self._read("gradients", _key(step.incarnation, step.sequence)) or b""
         gradient = stored[: len(stored) - len(stamp)]
-        if not gradient or self.digest(gradient) != save.private_digest:
+        if not gradient or not self.is_gradient_of(save, gradient):
             return None
         if not stored.endswith(stamp):
             raise OtherStudiesError(

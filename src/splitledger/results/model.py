@@ -24,6 +24,7 @@ from splitledger.config.scans import Window
 from splitledger.data import sides
 from splitledger.data.opening import findings_of
 from splitledger.errors import BadInputError, FatalError
+from splitledger.hospital.remade import remade_part
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
 from splitledger.learning import own_statistics, settling
@@ -176,14 +177,15 @@ async def open_model(
             chosen = choose(snapshots, number)
         if terms:
             require_usable(terms, job)
-        part = _own_part(folder, config, secret, chosen)
+        own = _as_remade(config, secret, chosen)
+        part = _own_part(folder, config, secret, own)
         if network.has_own_statistics and config.name not in chosen.snapshot.statistics:
             raise BadInputError(
                 f"Snapshot {chosen.number} has no running statistics for {config.name}, which had "
                 "trained nothing yet or could not measure them. Choose another with `--snapshot`."
             )
         if settling.is_done_in(job):
-            settlement = _own_settlement(folder, config, secret, chosen)
+            settlement = _own_settlement(folder, config, secret, own)
             part = settling.settled(part, settlement, network, job, config.name)
         origin = {"run": config.run, "hospital": config.name, "snapshot": chosen.number}
         yield TrainedModel(
@@ -254,7 +256,7 @@ def _as_noted(
     number, name = origin.number, config.name
     if state.versions.get(number, origin.snapshot.version) != origin.snapshot.version:
         raise BadInputError(f"{trunk_file} is damaged. Have the operator send it again.")
-    known = {TRUNK: state.trunks.get(number), name: state.parts.get(number)}
+    known = {TRUNK: state.trunks.get(number), name: (state.parts | state.remade).get(number)}
     if any(known.get(party) not in (None, part) for party, part in origin.snapshot.parts.items()):
         raise BadInputError(
             f"{trunk_file} is not of the snapshot {number} that {name} has. It may be from before "
@@ -274,6 +276,23 @@ def _as_noted(
             )
     noted = replace(origin.snapshot, parts=parts, statistics=own, settlements=settlements)
     return state.terms, Chosen(number, noted)
+
+
+def _as_remade(config: NodeConfig, secret: bytes, chosen: Chosen) -> Chosen:
+    """Puts the hospital's own digests in, if it has rebuilt that part past a wrong step."""
+    name, (number, snapshot) = config.name, chosen
+    filed = snapshot.parts.get(name)
+    if not (remade := filed and remade_part(Path(config.state), secret, number, filed)):
+        return chosen
+    _log.warning(
+        "Warning: %s has rebuilt its part of snapshot %d past a step that was saved wrongly, so "
+        "the weights differ from those that it filed.",
+        name,
+        number,
+    )
+    parts = snapshot.parts | {name: remade.part}
+    settlements = snapshot.settlements | ({name: remade.settlement} if remade.settlement else {})
+    return Chosen(number, replace(snapshot, parts=parts, settlements=settlements))
 
 
 def _own_part(folder: RunFolder, config: NodeConfig, secret: bytes, chosen: Chosen) -> bytes:

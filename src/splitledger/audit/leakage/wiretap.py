@@ -41,7 +41,7 @@ from splitledger.learning.tensors import decode
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import Closed, Saved
 from splitledger.protocol.models import Buffer, HospitalPass, TrunkModel
-from splitledger.protocol.steps import Blob, digest, private_digest
+from splitledger.protocol.steps import Blob, digest, of_the_gradient, private_digest
 
 
 class Overheard(NamedTuple):
@@ -180,8 +180,8 @@ def _recompute(
             version, served[version] = next(versions)
         victim, read = victims[name], states[name][save.private_version]
         own, of_trunk = train_step(victim, read, save.step.batch, trunk, served[save.version])
-        found = private_digest(victim.secret, own), digest(of_trunk)
-        if found != (save.private_digest, save.trunk_digest):
+        found = of_the_gradient(private_digest(victim.secret, own)), digest(of_trunk)
+        if found != (of_the_gradient(save.private_digest), save.trunk_digest):
             raise FatalError(
                 f"Step {save.step.id.text(log.run)} now gives a different result than when it was "
                 "saved. `splitledger replay DIR` shows where the run first differs."

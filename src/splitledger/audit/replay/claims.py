@@ -36,7 +36,7 @@ from splitledger.protocol.entries import (
     SettledPart,
     encode,
 )
-from splitledger.protocol.steps import digest, private_digest
+from splitledger.protocol.steps import digest, of_the_gradient, private_digest
 from splitledger.storage.blobs import blob_path
 from splitledger.storage.files import part_path, settlement_path
 from splitledger.storage.records import records_path
@@ -55,7 +55,8 @@ def in_log(log: Log) -> Iterator[Claim]:
             case Saved(save=save, index=index):
                 step = f"step {save.step.id.text(log.run)} (batch {save.step.batch}, {at})"
                 private, shared, norm = gradients_of(index)
-                yield Claim(private, save.private_digest, f"{step}: the hospital's gradient")
+                own = of_the_gradient(save.private_digest)
+                yield Claim(private, own, f"{step}: the hospital's gradient")
                 yield Claim(shared, save.trunk_digest, f"{step}: the trunk's gradient")
                 logged = digest(encode(save.gradient_norm))
                 yield Claim(norm, logged, f"{step}: its gradient norm")

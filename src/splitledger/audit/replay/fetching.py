@@ -15,7 +15,7 @@ from splitledger.hospital.state import HospitalState
 from splitledger.process import ThreadWorkers
 from splitledger.protocol.entries import Save, encode
 from splitledger.protocol.signatures import Signer
-from splitledger.protocol.steps import digest, private_digest
+from splitledger.protocol.steps import digest, of_the_gradient, private_digest
 
 
 class Fetcher:
@@ -54,8 +54,8 @@ class Fetcher:
         self._has_differed |= not Signer(feed.secret, self._source.log.run).has_signed(save)
         if self._has_differed:
             return [b""] * 3, [b""] * 3
-        gradient, said, _ = await self._recomputer.saved_step(save, state)
-        own = private_digest(feed.secret, gradient)
+        gradient, said, *_ = await self._recomputer.saved_step(save, state)
+        own = of_the_gradient(private_digest(feed.secret, gradient))
         digests = [own, said.trunk_digest, digest(encode(said.gradient_norm))]
-        self._has_differed |= own != save.private_digest
+        self._has_differed |= own != of_the_gradient(save.private_digest)
         return digests, [gradient, b"", b""]

@@ -45,7 +45,7 @@ from splitledger.protocol.models import (
     TrunkModel,
 )
 from splitledger.protocol.rounds import by_first_of_shard
-from splitledger.protocol.steps import Blob, digest, private_digest
+from splitledger.protocol.steps import Blob, digest, of_the_gradient, private_digest
 
 _ADDED_AT_ONCE = 16
 
@@ -333,6 +333,8 @@ class Performer:
         digests = [digest(value) for value in made]
         if task.party != TRUNK:  # the first value stays in the hospital, so its digest is keyed
             digests[0] = private_digest(self._secrets[task.party], made[0])
+        if isinstance(task, Pass):
+            digests[0] = of_the_gradient(digests[0])
         return digests, made
 
     def _make(self, task: _Computing, needed: list[bytes]) -> list[Buffer]:

@@ -47,6 +47,8 @@ def _unlike_feed(log: Log, name: str, state: HospitalState, secret: bytes) -> st
         if number >= len(log.state.snapshots):
             return f"has a part of snapshot {number}, which is not in the log"
         filed = log.state.snapshots[number].parts.get(name, own)
+        if state.remade.get(number) == filed:  # of which the check of its parts tells
+            continue
         is_same_moment = log.updates_at(number, name) == len(saved)
         if own != filed or (is_same_moment and private_digest(secret, state.states[-1]) != own):
             return f"does not match its part of snapshot {number}"

@@ -8,6 +8,7 @@ from splitledger.audit.log import Log
 from splitledger.audit.snapshots import describe_pending, part_digest
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import role_of
+from splitledger.hospital.remade import remade_part
 from splitledger.learning import optimisers, tensors
 from splitledger.learning.adding import HALTED
 from splitledger.protocol.entries import TRUNK
@@ -42,6 +43,10 @@ def check_parts(
             findings.lack(f"{what} is missing", log.state.finished and not is_running)
         elif data is None:
             findings.lag(f"{what} is missing", log.is_settled)
+        elif party != TRUNK and _is_remade(folder, node, number, expected, data):
+            why = "it was rebuilt past a step that was saved wrongly, and so differs from the log"
+            findings.unchecked.append(f"{what} because {why}")
+            continue
         elif (found := part_digest(folder, node, data)) not in filed:
             findings.problems.append(f"{what} does not have the digest in the log")
         elif found != expected:
@@ -57,6 +62,11 @@ def check_parts(
                 findings.lack(f"{what} is missing", log.state.finished and not is_running)
             elif part_digest(folder, node, data) != settlement:
                 findings.problems.append(f"{what} does not have the digest in the log")
+
+
+def _is_remade(folder: RunFolder, name: str, snapshot: int, filed: bytes, data: bytes) -> bool:
+    remade = remade_part(folder.state(name), disks.secret_of(folder, name), snapshot, filed)
+    return remade is not None and remade.part == part_digest(folder, name, data)
 
 
 def _note_skipped(state: bytes, snapshot: int, findings: Findings) -> None:
