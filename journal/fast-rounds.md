@@ -141,5 +141,4 @@ additions stays too, so the log and stored jobs are as they were. The owners' th
 - Each applier could store its own sum and checkpoint, which would take 3.3 W off the coordinator's link. The history would then lie on three disks of sixteen, and
   repair would have to know that.
 - The longest matrix could have several threads, as the chains' bits do not depend on those.
-- Passes, and the sum of a group, are not checked. A server that differs is named only in the coordinator's log, and not by `status`.
 - Nothing has run on separate machines or limited links, the stand-in has not been timed on 32 cores, and a failover has been timed only in the simulator.

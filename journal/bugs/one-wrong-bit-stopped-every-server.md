@@ -15,7 +15,7 @@ A hospital whose step differs names the server that computed the step, and blame
 A coordinator still stopped for one wrong bit while it made a logged round again, as it does after a skipped round of a large trunk. The test showed this
 once it also ran with two checkers. A server now begins again from the checkpoint, and only a second difference stops a coordinator.
 
-**What remains.** A wrong bit in a round no longer counts, as [each round is made in two zones](../fast-rounds.md). One in a pass is still saved, and a
-hospital that has no mirror cannot rebuild past that step.
+**What remains.** A wrong bit in a round no longer counts, as [each round is made in two zones](../fast-rounds.md). One in a pass is saved unless
+[that pass is checked](../faulty-servers.md), and a hospital then rebuilds past it.
 
 **The test.** `tests/simulation/test_wrong_bits.py`.
