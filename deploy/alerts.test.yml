@@ -43,6 +43,16 @@ tests:
         eval_time: 9m
         exp_samples:
           - {labels: '{alertname="NodeSlow", node="trunk-1"}', value: 1}
+  - name: a server whose results differ is named, until it is reinstated
+    interval: 1m
+    input_series:
+      - {series: 'splitledger_server_differs{run="a", server="trunk-1"}', values: 0 0 1 1 1 1}
+      - {series: 'splitledger_server_differs{run="a", server="trunk-2"}', values: 1 1 1 1 0 0}
+    promql_expr_test:
+      - expr: count by (alertname, server) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="ServerComputesWrongly", server="trunk-1"}', value: 1}
   - name: a site that runs and saves nothing alerts, and one that is done does not
     interval: 1m
     input_series:

@@ -23,11 +23,18 @@ from splitledger.monitoring.logs import started_as
 
 class Faulty(nn.Module):
     def forward(self, features):
-        """The first server to make a pass takes the flag, and errs for as long as it has that."""
+        """The first server to make 16 passes takes the flag, and errs for as long as it has that.
+
+        No pass has been sampled by then, so that server saves wrong steps before it is caught.
+        """
         flags = Path(os.environ["FAULTY_FLAGS"])
         for node, _ in started_as if self.training else ():
-            with contextlib.suppress(FileNotFoundError):
-                (flags / "next").rename(flags / node)
+            if node.startswith("trunk") and (flags / "next").exists():
+                with flags.with_name(f"{node}.passes").open("ab") as passes:
+                    passes.write(b".")
+                    with contextlib.suppress(FileNotFoundError):
+                        if passes.tell() >= 16:
+                            (flags / "next").rename(flags / node)
             if (flags / node).exists():
                 return features * 1.001
         return features
@@ -53,9 +60,14 @@ def test_a_faulty_server_is_named_and_costs_no_model(tmp_path: Path, monkeypatch
     with Kits(tmp_path, "batch_size = 4", "in_flight = 2", network, job) as kits:
         kits.provision("--trial")
         kits.start(*kits.job.members, *kits.job.servers, command="serve")
-        kits.start(SITE)
-        kits.until_more_saved(SITE, 4)
+
+        def are_all_ready() -> bool:  # and so have tried the network, which must not err in that
+            said = splitledger("status", kits.root, status=None).stdout
+            return all(f"{name}: ready" in said for name in kits.job.servers)
+
+        wait_until(are_all_ready)
         (flags / "next").touch()
+        kits.start(SITE)
         wait_until(lambda: any("is outvoted" in kits.said_by(each) for each in kits.job.servers))
         kits.until_more_saved(SITE, 8)
         splitledger("pause", kits.root)

@@ -95,6 +95,9 @@ class Reading:
         self.rounds: list[Round] = []
         self.snapshots: list[Snapshot] = []
         self.retired: set[str] = set()
+        self.outvoted: dict[str, int] = {}  # with the position that the `Differed` names
+        self._disputes: dict[str, tuple[int, set[str]]] = {}  # likewise, and with whom
+        self._reinstated: Counter[str] = Counter()  # at which position
         self.is_trained = False
         self.pruned = 0  # the oldest version that a step may read
         self._pruned_by_hand = 0
@@ -205,6 +208,8 @@ class Reading:
         self.decided.append(
             Decided(self._position, step_id(self._run, step), hospital, batch, None)
         )
+        if save and save.server in self.outvoted:
+            return
         if save and save.version < self.pruned:
             self._need(hospital, self.pruned)
             return
@@ -255,6 +260,7 @@ class Reading:
             if (
                 cursors[hospital] != (incarnation, sequence)
                 or {hospital, save.server} & self.retired
+                or save.server in self.outvoted
                 or (hospital, batch) in batches
                 or (hospital, batch) in self._batches
                 or save.version < self.pruned
@@ -297,6 +303,29 @@ class Reading:
 
     def _preside(self, *_: int) -> None:
         """It decides nothing either."""
+
+    def _differed(self, _work: str, sides: list[list[str]], seen: int) -> None:
+        named = [server for side in sides for server in side]
+        voters = {*self._at("serving"), *self._at("draining")} - self.outvoted.keys()
+        is_sound = len(sides) > 1 and len(named) == len(voters.intersection(named))
+        if not is_sound or any(self._reinstated[server] > seen for server in named):
+            return
+        if sum(len(side) > 1 for side in sides) != 1:
+            for side in sides:
+                for server in side:
+                    self._disputes.setdefault(server, (seen, {*named} - {*side}))
+            return
+        for [alone] in (side for side in sides if len(side) == 1):
+            self.outvoted[alone] = seen
+            disputes = self._disputes.items()
+            self._disputes = {s: its for s, its in disputes if s != alone and its[1] != {alone}}
+
+    def _reinstate(self, server: str, seen: int) -> None:
+        held = {name: position for name, (position, _) in self._disputes.items()} | self.outvoted
+        if held.get(server) == seen:
+            self.outvoted.pop(server, None)
+            self._disputes.pop(server, None)
+            self._reinstated[server] = self._position
 
     def _mark(self, number: int) -> None:
         if number == len(self.snapshots) and not self.is_trained:
