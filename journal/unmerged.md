@@ -4,7 +4,6 @@ These commits are in the history, but their changes are not in the product. To g
 
 | Work | Commits | Its entry there | Why it waits |
 |---|---|---|---|
-| A server that computes wrongly is caught | b3bb5e9b, a601b467, a563d28d | `journal/faulty-servers.md` | The whole suite has not run, and nobody else has read its changes to fault tests. |
 | Upgrades by one order | f8407be0, fd5463fc, 2ced7ce9, 10d1718c | `journal/switching.md` | Likewise. Its gaps were 7.1 and 6.5 s, and its drill failed on a single core. |
 | Certificates that renew themselves, an egress record in segments, and cheaper idle nodes | 67ebad4d, 9d607666, 80943e2d | `journal/egress-segments.md`, `journal/idle-nodes.md`, `journal/renewing-certificates.md` | Likewise. It edits three of the same files as the upgrades. |
 | Scans in a PACS, balanced oversampling, and `baseline` with `[start]` | b3ec5998, 5bc06cbf, 04124cbf | `journal/pacs.md` | The whole suite has not run. It needs `dicomweb-client`, and Orthanc for its tests. |
