@@ -1,4 +1,8 @@
-"""The independent audit passes a true record of a run under faults, and fails doctored ones."""
+"""The independent audit passes a true record of a run under faults, and fails doctored ones.
+
+Runs differ in which server grants a step, tells of it, coordinates or ends with the longest log. So
+a forgery starts only from what every finished run has, and makes up whatever else it needs.
+"""
 
 import copy
 import json
@@ -11,6 +15,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from splitledger.data.opening import open_hospital
 from tests.independent import conduct, queueing
 from tests.independent.audit import judge
 from tests.independent.evidence import Evidence, Life, Note, digest, gather
@@ -61,25 +66,38 @@ def rewrite_saves(evidence: Evidence, how) -> None:
 
 
 def take_an_earlier_part(evidence: Evidence) -> None:
-    """At a hospital that has trained on since, as either may have finished before the snapshot."""
-    name = next(n for n in evidence.job.hospitals if evidence.part(n, 0) != evidence.part(n, 1))
-    files = evidence.files[name]
-    files["snapshots/1.safetensors"] = files["snapshots/0.safetensors"]
+    """For the final snapshot: that of the one before, or else the hospital's first weights."""
+    name, last = "hospital-0", len(Reading(evidence).snapshots) - 1
+    earlier = evidence.part(name, last - 1)
+    if earlier in (None, evidence.part(name, last)):
+        earlier = open_hospital(evidence.job, name, evidence.secrets[name], None).initial_state()
+    forge_a_file(evidence, name, f"snapshots/{last}.safetensors", earlier)
+
+
+def forge_a_file(evidence: Evidence, node: str, name: str, content: bytes) -> None:
+    """It lies outside the state folders, which all copies of the evidence share."""
+    path = evidence.files["trunk-0"]["records.sqlite"].parents[2] / "forged"
+    path.write_bytes(content)
+    evidence.files[node][name] = path
+
+
+def furthest(evidence: Evidence) -> str:
+    """A server whose log is shorter than this one's may truly call itself unfinished."""
+    return max(evidence.logs, key=lambda server: len(evidence.logs[server]))
 
 
 def write_an_end(evidence: Evidence, is_closed: bool = True, more: tuple = (0, 0, 0, 0)) -> None:
     """The true one, with `more` added to its numbers."""
-    evidence.lives_of("trunk-1")[-1].lines[0]["is_closed"] = is_closed
-    true = 0, len(evidence.logs["trunk-1"]), len(Reading(evidence).saved), 0
+    server = furthest(evidence)
+    evidence.lives_of(server)[-1].lines[0]["is_closed"] = is_closed
+    true = 0, len(evidence.logs[server]), len(Reading(evidence).saved), 0
     line = b"%d %d %d %d" % tuple(map(sum, zip(true, more, strict=True)))
-    path = evidence.files["trunk-1"]["records.sqlite"].parents[2] / "forged-end"
-    path.write_bytes(b"%b\n%b\n" % (line, digest(line).encode()))
-    evidence.files["trunk-1"]["end"] = path
+    forge_a_file(evidence, server, "end", b"%b\n%b\n" % (line, digest(line).encode()))
 
 
 def spoil_the_ends_checksum(evidence: Evidence) -> None:
     write_an_end(evidence)
-    path = evidence.files["trunk-1"]["end"]
+    path = evidence.files[furthest(evidence)]["end"]
     path.write_bytes(path.read_bytes()[:-2] + b"x\n")
 
 
@@ -102,21 +120,20 @@ def of_gradients(evidence: Evidence, what: str) -> list[dict]:
     return [line for line in lines(evidence, "trunk", what) if "/gradient." in line["path"]]
 
 
-def drop_gradients_at_once(evidence: Evidence) -> None:
-    early = of_gradients(evidence, "removed")
-    evidence.lives_of("trunk")[-1].lines[1:1] = early
+def give_up_a_gradient_at_once(evidence: Evidence, what: str) -> None:
+    early = {"what": what, "at_s": 0, "path": naming_of_a_gradient(evidence)["to"]}
+    evidence.lives_of("trunk")[-1].lines.insert(1, early)
 
 
-def write_over_gradients_at_once(evidence: Evidence) -> None:
-    early = [line | {"what": "wrote"} for line in of_gradients(evidence, "removed")]
-    evidence.lives_of("trunk")[-1].lines[1:1] = early
+def naming_of_a_gradient(evidence: Evidence) -> dict:
+    """The step is a saved one, as no other need be kept."""
+    saved = Reading(evidence).saved[-1].save.trunk_digest
+    return [line for line in of_gradients(evidence, "renamed") if saved in line["to"]][-1]
 
 
 def replace_what_was_found(evidence: Evidence) -> None:
-    """With a draft that was never synced. The step is a saved one, as no other need be kept."""
-    saved = Reading(evidence).saved[-1].save.trunk_digest
-    renamed = [line for line in of_gradients(evidence, "renamed") if saved in line["to"]]
-    evidence.lives_of("trunk")[-1].lines[1:1] = renamed[-1:]
+    """With a draft that was never synced."""
+    evidence.lives_of("trunk")[-1].lines.insert(1, naming_of_a_gradient(evidence))
 
 
 def write_after_the_sync(evidence: Evidence) -> None:
@@ -152,14 +169,19 @@ def insert(evidence: Evidence, *entries: list) -> None:
 
 
 def forget_a_server(evidence: Evidence) -> None:
+    """Which holds a replica of every step."""
+    rewrite_saves(evidence, lambda save: save.__setitem__(3, [*save[3][:2], "trunk-2"]))
     evidence.job = msgspec.structs.replace(evidence.job, trunk_servers=2)
 
 
 def drain_unheeded(evidence: Evidence) -> None:
-    insert(evidence, ["Drain", "trunk-1", 0])
+    """At a server that took a replica of the last step."""
+    save = Reading(evidence).saved[-1].save
+    server = min(set(save.shard) - {save.server})
+    insert(evidence, ["Drain", server, 0])
     for log in evidence.logs.values():
         since = 1 + [fields_of(entry)[0] for _, entry in log].index("Drain")
-        log.append((b"", msgspec.msgpack.encode(["Leave", "trunk-1", since])))
+        log.append((b"", msgspec.msgpack.encode(["Leave", server, since])))
 
 
 def revoke_unheeded(evidence: Evidence) -> None:
@@ -194,8 +216,13 @@ def read_another_log(evidence: Evidence) -> None:
 
 
 def tell_before_writing(evidence: Evidence) -> None:
-    life = next(life for life in evidence.lives_of("trunk") if life.frames("sent", "News"))
-    items = next(news["message"][1] for news in life.frames("sent", "News") if news["message"][1])
+    """Some server has told each outcome, though others may have had only empty news."""
+    life, items = next(
+        (life, news["message"][1])
+        for life in evidence.lives_of("trunk")
+        for news in life.frames("sent", "News")
+        if news["message"][1]
+    )
     items[-1][0] = max(line["position"] for line in life.of("archived")) + 1
 
 
@@ -207,10 +234,20 @@ def take_a_second_grant(evidence: Evidence) -> None:
     life.lines += [granted.frames[0], granted.frame("Grant"), granted.frame("Activations")]
 
 
-def report_a_save_without_its_vote(evidence: Evidence) -> None:
-    for line in lines(evidence, "trunk", "sent", "Report"):
-        for save in (entry for entry in line["message"][2] if entry[0] == "Save"):
-            save[8] = "00" * 16
+def report_a_save(evidence: Evidence, **changes: object) -> None:
+    """The last one, from its granter. If that server coordinates, it has sent no such report."""
+    step = Reading(evidence).saved[-1]
+    life = next(
+        life
+        for life in evidence.lives_of(step.save.server)
+        if any(talk.step == step.save.step for talk in life.conversations())
+    )
+    _, (_, *health), _, *rest = lines(evidence, "trunk", "sent", "Report")[0]["message"]
+    report = ["Report", [0, *health], [["Save", *step.save._replace(**changes)]], *rest]
+    at_s = life.lines[-1]["at_s"]
+    sent = {"what": "sent", "message": report, "size": 0, "began_s": at_s}
+    opened = {"what": "opened", "peer": "trunk-0", "serial": 0}
+    life.lines += [line | {"line": -1, "at_s": at_s} for line in (opened, sent)]
 
 
 def pad_a_voucher(evidence: Evidence, field: int) -> None:
@@ -218,10 +255,8 @@ def pad_a_voucher(evidence: Evidence, field: int) -> None:
     next(entry[5] for entry in entries if entry[0] == "Join" and entry[5])[field] += "00" * 100
 
 
-def report_a_save_that_it_did_not_grant(evidence: Evidence) -> None:
-    reports = (line["message"][2] for line in lines(evidence, "trunk", "sent", "Report"))
-    entries = next(each for each in reports if each and each[0][0] == "Save")
-    entries.append(["Save", [["hospital-0", 1, 9999], 0], *entries[0][2:]])
+def name_another_granter(save: list) -> None:
+    save[2] = "trunk-1" if save[2] == "trunk-0" else "trunk-0"
 
 
 def enlist_another_machine(evidence: Evidence) -> None:
@@ -285,9 +320,9 @@ FORGERIES = [
     ("boundary", bind_every_address),
     ("boundary", lambda e: pad_a_voucher(e, 1)),
     ("boundary", lambda e: pad_a_voucher(e, 2)),
-    ("leases", report_a_save_that_it_did_not_grant),
+    ("leases", lambda e: report_a_save(e, step=[["hospital-0", 1, 9999], 0])),
     ("leases", commit_after_the_lease),
-    ("leases", lambda e: rewrite_saves(e, lambda save: save.__setitem__(2, "trunk-0"))),
+    ("leases", lambda e: rewrite_saves(e, name_another_granter)),
     ("durable_at_the_trunk", lambda e: change(lines(e, "trunk", "synced"), "path", str.upper)),
     ("durable_at_the_trunk", lambda e: change(of_gradients(e, "synced"), "held", str.upper)),
     ("durable_at_the_trunk", write_after_the_sync),
@@ -300,13 +335,13 @@ FORGERIES = [
     ("final", tell_before_writing),
     ("final", read_another_log),
     ("payloads", take_a_second_grant),
-    ("durable_at_the_trunk", report_a_save_without_its_vote),
+    ("durable_at_the_trunk", lambda e: report_a_save(e, trunk_digest="00" * 16)),
     ("shut_out", revoke_unheeded),
     ("absences", retire_one_that_is_there),
     ("boundary", share_a_score),
     ("recorded", vote_before_the_sync),
-    ("kept", drop_gradients_at_once),
-    ("kept", write_over_gradients_at_once),
+    ("kept", lambda e: give_up_a_gradient_at_once(e, "removed")),
+    ("kept", lambda e: give_up_a_gradient_at_once(e, "wrote")),
     ("sealed", leave_out_a_vote),
     ("recorded", leave_out_a_vote),
     ("recorded", send_half_a_payload),
@@ -350,8 +385,9 @@ def test_it_passes_a_true_record_and_fails_each_forgery(tmp_path: Path) -> None:
     verdict = judge(evidence, reading, retraining)
     assert reading.is_finished and not verdict.broken, verdict.describe()
 
-    write_an_end(closed := copy.deepcopy(evidence))
-    assert not judge(closed, reading, retraining).broken
+    for make_up in (write_an_end, report_a_save):  # and with no change, they are true
+        make_up(true := copy.deepcopy(evidence))
+        assert not judge(true, reading, retraining).broken, make_up
 
     for check, doctor in FORGERIES:
         doctor(forged := copy.deepcopy(evidence))
@@ -363,7 +399,8 @@ def test_it_passes_a_true_record_and_fails_each_forgery(tmp_path: Path) -> None:
     )  # which changes no weight
     assert "has norm" in Retraining(forged, Reading(forged)).differences[0]
 
-    rewrite_saves(evidence, lambda save: save.__setitem__(4, 0))  # every step read version 0
+    other = 0 if any(step.save.version for step in reading.saved) else 1
+    rewrite_saves(evidence, lambda save: save.__setitem__(4, other))  # the version that each read
     reading = Reading(evidence)
     assert "replay" in judge(evidence, reading, Retraining(evidence, reading)).broken
 
