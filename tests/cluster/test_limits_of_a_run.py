@@ -13,7 +13,8 @@ from splitledger.config.limits import Limits
 from tests.clusters import Run, splitledger, wait_until, write_job
 
 SITE = "hospital-1"
-JOB = "studies = [40, 80]", "batch_size = 2", "trunk_servers = 2", "retire_after_s = 1"
+# The site cannot finish within any wait of the test, so the test stops the job.
+JOB = "studies = [40, 8000]", "batch_size = 2", "trunk_servers = 2", "retire_after_s = 1"
 LIMITS = f'[[limits]]\ntarget = "{SITE}"\nmbit_s = 20\n[data]\nheld_out = 4'
 
 
@@ -39,8 +40,10 @@ def test_a_run_follows_its_hospitals_edits(tmp_path: Path) -> None:
         wait_until(lambda: len(run.history("hospital-0", "saved")) == 20)
         wait_until(lambda: run.history(SITE, "saved")[-1]["time"] + 10 < back.now().timestamp())
         assert f"{SITE}: waiting for its hours" in splitledger("status", folder.root).stdout
-        assert run.history(SITE, "submitted") == submitted and len(submitted) < 40
+        assert run.history(SITE, "submitted") == submitted
         node_file.write_text(good)
+        wait_until(lambda: len(run.history(SITE, "saved")) >= max(40, len(submitted) + 8))
+        splitledger("stop", folder.root)
 
     async def play() -> None:
         async with launch(write_job(tmp_path, *JOB, LIMITS), folder.root) as cluster:
@@ -48,11 +51,11 @@ def test_a_run_follows_its_hospitals_edits(tmp_path: Path) -> None:
             await cluster.finish()
 
     asyncio.run(play())
-    assert (run.report["saved_steps"], run.report["retired"]) == (60, [])
     times = [line["time"] for line in run.history(SITE, "saved")]
+    assert (run.report["saved_steps"], run.report["retired"]) == (20 + len(times), [])
     rest_s = max(later - at for at, later in itertools.pairwise(times))
     assert run.report["longest_healthy_gap_s_by_hospital"][SITE] < rest_s - 1
-    assert times[-1] - times[0] - rest_s > 32 * 8 * 2**20 / 20e6  # of its 40 uploads
+    assert times[-1] - times[0] - rest_s > (len(times) - 8) * 8 * 2**20 / 20e6  # for its uploads
     assert run.report["limited_by"]["hospital"] == SITE
     splitledger("verify", folder.root)
 

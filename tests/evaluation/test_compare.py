@@ -12,6 +12,8 @@ from splitledger.data import drops
 from splitledger.data.selection import mark_of_patient
 from splitledger.errors import BadInputError
 from splitledger.identity.credentials import Credentials
+from splitledger.learning.intervals import students_t
+from splitledger.results.comparison import differences
 from tests.alliance.kits import Kits
 from tests.clusters import write_job
 from tests.evaluation.sites import JOB, write_sites
@@ -38,6 +40,10 @@ def mark_splits(home: Path) -> None:
 def auroc_in(*tables: Path) -> float:
     rows = [row for table in tables for row in rows_of(table)]
     return roc_auc_score(*([float(row[key]) for row in rows] for key in ("true_spot", "spot")))
+
+
+def width_of(findings: dict) -> float:
+    return findings["spot"]["high"] - findings["spot"]["low"]
 
 
 @pytest.fixture
@@ -124,7 +130,7 @@ def test_a_baseline_is_never_scored_on_what_trained_it_nor_replaced(job: Path) -
 
 
 def test_hospitals_compare_on_their_own_machines_and_share_only_rounded_figures(
-    tmp_path: Path,
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     write_sites(tmp_path)
     mark_splits(tmp_path)
@@ -158,11 +164,18 @@ def test_hospitals_compare_on_their_own_machines_and_share_only_rounded_figures(
     gathered = kits.gather().root
     in_process("baseline", gathered, "--local", "--dir", tmp_path / "local")
     whole = printed("compare", gathered, tmp_path / "local", "--split=test", "--together")
+    with monkeypatch.context() as patch:  # as the true degrees of freedom differ from run to run
+        patch.setattr(differences, "students_t", lambda _: 1)
+        errors = printed("combine", *files, "--together")
+        true = printed("compare", gathered, tmp_path / "local", "--split=test", "--together")
     for name, own in combined.items():
-        spot, wanted = own["spot"], whole[name]["spot"]
-        assert spot["difference"] == pytest.approx(wanted["difference"], abs=1e-3)
-        assert spot["high"] - spot["low"] == pytest.approx(wanted["high"] - wanted["low"], rel=0.1)
-    name = kits.job.hospitals[0]
+        assert own["spot"]["difference"] == pytest.approx(
+            whole[name]["spot"]["difference"], abs=1e-3
+        )
+        assert width_of(errors[name]) == pytest.approx(width_of(true[name]), rel=0.01)
+        assert width_of(own) >= 0.99 * width_of(whole[name])
+    name, t = kits.job.hospitals[0], students_t(shared["degrees_of_freedom"] + 1)
+    assert width_of(combined[name]) == pytest.approx(2 * t * shared["standard_error"])
     with (table := RunFolder(gathered).scans(name) / "labels.csv").open("a") as file:
         file.write("\nlate.png,MRN999,val,1,1")  # which the run ignores, as it was added later
     own = Credentials(RunFolder(gathered).credentials(name))

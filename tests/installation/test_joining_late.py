@@ -34,14 +34,14 @@ def test_a_newcomer_joins_a_later_job(tmp_path: Path) -> None:
         assert f"approval from {NEW}, {OLD}" in splitledger("admit", folder, NEW).stdout
         assert "about 96 studies" in splitledger("jobs", kits.kit(NEW), "a").stdout
         splitledger("approve", kits.kit(NEW), "a")
-        assert kits.shown("a")["newcomers"] == {NEW: [OLD]}
-        wait_until(lambda: f"--newcomer {NEW}" in kits.said_by(OLD), within_s=60)
+        wait_until(lambda: kits.shown("a").get("newcomers") == {NEW: [OLD]})
+        wait_until(lambda: f"--newcomer {NEW}" in kits.said_by(OLD))
         kits.kill(OLD)  # so that the log has few steps to replay
         splitledger(*approving)
 
         splitledger("resume", folder)
         history = RunFolder(kits.folder("a", NEW)).history(NEW)
-        wait_until(lambda: history.exists() and '"saved"' in history.read_text(), within_s=120)
+        wait_until(lambda: history.exists() and '"saved"' in history.read_text())
         splitledger("stop", folder)
         kits.serve(OLD)
         assert kits.until("a", "finished")["hospitals"] == [OLD, NEW]
