@@ -12,6 +12,7 @@ from splitledger.concurrency import Waits, race
 from splitledger.config.timing import PLACE_S, REFILL_TURN_S
 from splitledger.errors import FatalError
 from splitledger.jobs import duties, lifecycle, reopen_requests
+from splitledger.operations.operator import Operator
 from splitledger.outcomes import DESCRIPTOR, Flag, Notes, is_raised, tell_parent
 from splitledger.protocol.generations import Generation
 from splitledger.protocol.ports import LinkError
@@ -112,7 +113,7 @@ def test_two_different_logs_do_not_free_the_ledger(lonely, monkeypatch):
             survey = mock.AsyncMock(
                 return_value=dict(zip(("trunk-0", "trunk-1"), told, strict=True))
             )
-            monkeypatch.setattr(lifecycle.Operator, "survey", survey)
+            monkeypatch.setattr(Operator, "survey", survey)
             is_kept = await lifecycle.is_kept(node.copy, node.copy.queue.first, Generation())
             assert is_kept == (hashes == "aa")
 
@@ -123,8 +124,8 @@ def test_nor_do_two_of_different_lengths_unless_one_has_the_other(lonely, monkey
         f"trunk-{number}": mock.Mock(generation=Generation(), durable=999 + number, chain_hash=of)
         for number, of in enumerate("ab")
     }
-    monkeypatch.setattr(lifecycle.Operator, "survey", mock.AsyncMock(return_value=told))
-    monkeypatch.setattr(lifecycle.Operator, "inspect", mock.AsyncMock(side_effect=[answer]))
+    monkeypatch.setattr(Operator, "survey", mock.AsyncMock(return_value=told))
+    monkeypatch.setattr(Operator, "inspect", mock.AsyncMock(side_effect=[answer]))
 
     @played
     async def _():

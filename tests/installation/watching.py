@@ -47,7 +47,11 @@ class Watcher:
 
         statuses, job, self.follower.say = iter(statuses), self._copy.queue.open[0], say
         asking = contextlib.nullcontext(mock.Mock(inspect=inspect, survey=survey, ask=ask))
-        fakes = {"_asking": lambda *_: asking, "now_s": lambda: self.now_s, "lay_out": mock.Mock()}
+        fakes = {
+            "operator_for": lambda *_: asking,
+            "now_s": lambda: self.now_s,
+            "lay_out": mock.Mock(),
+        }
         with mock.patch.multiple(lifecycle, LOOK_S=0, **fakes), contextlib.suppress(EOFError):
             await self.lifecycle._watch(job.run, job.turn, Memory())
         return next((each for each in self.news if isinstance(each, Close)), None)

@@ -29,6 +29,8 @@ from splitledger.errors import (
 from splitledger.monitoring import escaping, logs
 from splitledger.outcomes import outcome_of, tell_parent
 
+EPOCH = "epoch: "  # begins a line in which `run --tell-epochs` has an epoch's scores as JSON
+
 _NODE_COMMANDS = {"serve", "start", "hospital", "trunk", "ledger"}
 # These may listen to strangers, and so keep their random hashes.
 _WITHOUT_STUDIES = {"serve", "start", "trunk", "ledger", "console"}

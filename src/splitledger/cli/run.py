@@ -11,8 +11,8 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from splitledger import extras
+from splitledger.cli import EPOCH
 from splitledger.cli.arguments import JobFile
-from splitledger.cli.calls.process import EPOCH
 from splitledger.concurrency import race
 from splitledger.config.chosen import Chosen, left_open, only
 from splitledger.config.files import write_toml

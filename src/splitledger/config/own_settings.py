@@ -9,7 +9,7 @@ import contextlib
 import hashlib
 import secrets
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 import msgspec
 
@@ -17,10 +17,19 @@ from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError
 from splitledger.whole_files import write_whole
 
-if TYPE_CHECKING:  # as it imports this module
-    from splitledger.config.node import NodeConfig
-
 _PATHS = ("job", "state", "history", "egress", "mirror", "policy_from")
+_TABLES = ("policy", "scans", "limits")
+
+
+class NodeFile(Protocol):
+    """A `NodeConfig`, whose reader needs this module. It also has `_PATHS` and `_TABLES`."""
+
+    @property
+    def credentials(self) -> str: ...
+    @property
+    def own_mark(self) -> str | None: ...
+    @property
+    def proxy(self) -> str | None: ...
 
 
 class _Note(msgspec.Struct):
@@ -28,30 +37,30 @@ class _Note(msgspec.Struct):
     settings: dict[str, str]  # by key, without those that have their defaults
 
 
-def add_mark(path: Path, node: "NodeConfig") -> None:
+def add_mark(path: Path, node: NodeFile) -> None:
     if node.own_mark is None:
         mark = secrets.token_hex(8)
         with contextlib.suppress(FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
-            mark = msgspec.json.decode(_note_path(path, node).read_bytes(), type=_Note).mark
+            noted = _note_path(path, node.credentials).read_bytes()
+            mark = msgspec.json.decode(noted, type=_Note).mark
         line = f'own_mark = "{mark}"  # shows that this file is ours: tell nobody\n'
         write_whole(path, (line + path.read_bytes().decode("utf-8-sig")).encode())
 
 
-def begin_noting(path: Path, node: "NodeConfig") -> None:
+def begin_noting(path: Path, node: NodeFile) -> None:
     """A site whose scripts write the file anew has no mark in it, and so gets no note."""
-    if node.own_mark and not _note_path(path, node).exists():
-        _write_note(path, node, node.own_mark)
+    if node.own_mark and not (note_path := _note_path(path, node.credentials)).exists():
+        _write_note(note_path, node, node.own_mark)
 
 
-def require_own(path: Path, node: "NodeConfig", credentials: Path | None = None) -> None:
+def require_own(path: Path, node: NodeFile, credentials: Path | None = None) -> None:
     """Raises if a file without the hospital's mark would change the hospital's own settings.
 
     A reader that has its `credentials` already names them, as the file could lead away from those.
     """
-    if credentials:
-        node = msgspec.structs.replace(node, credentials=str(credentials))
+    note_path = _note_path(path, credentials or node.credentials)
     try:
-        note = msgspec.json.decode(_note_path(path, node).read_bytes(), type=_Note)
+        note = msgspec.json.decode(note_path.read_bytes(), type=_Note)
     except (FileNotFoundError, NotADirectoryError, PermissionError):  # then it cannot send either
         return
     except (msgspec.DecodeError, UnicodeDecodeError):  # so it begins again, as at the first start
@@ -66,24 +75,24 @@ def require_own(path: Path, node: "NodeConfig", credentials: Path | None = None)
             "back, and copy only `[servers]` and `[zones]` into it. If the hospital itself wants "
             f'these changes, make `own_mark = "{note.mark}"` the first line of the file.'
         )
-    _write_note(path, node, note.mark)
+    _write_note(note_path, node, note.mark)
 
 
-def _write_note(path: Path, node: "NodeConfig", mark: str) -> None:
+def _write_note(note_path: Path, node: NodeFile, mark: str) -> None:
     with contextlib.suppress(OSError):  # it is tried again when the file is next read
-        write_whole(_note_path(path, node), msgspec.json.encode(_Note(mark, _settings_of(node))))
+        write_whole(note_path, msgspec.json.encode(_Note(mark, _settings_of(node))))
 
 
-def _note_path(path: Path, node: "NodeConfig") -> Path:
-    return path.parent / node.credentials / "own-settings"
+def _note_path(path: Path, credentials: Path | str) -> Path:
+    return path.parent / credentials / "own-settings"
 
 
-def _settings_of(node: "NodeConfig") -> dict[str, str]:
+def _settings_of(node: NodeFile) -> dict[str, str]:
     settings = {key: value for key in _PATHS if (value := getattr(node, key))}
     if node.proxy:  # which may have a password
         settings["proxy"] = hashlib.sha256(node.proxy.encode()).hexdigest()
-    tables = {"policy": node.policy or Policy(), "scans": node.scans, "limits": node.limits}
-    for name, table in tables.items():
+    for name in _TABLES:
+        table = getattr(node, name) or (Policy() if name == "policy" else None)
         for field in msgspec.structs.fields(table) if table else ():
             if (value := getattr(table, field.name)) != field.default and value != {}:
                 settings[f"{name}.{field.name}"] = value

@@ -5,17 +5,15 @@ import collections
 import contextlib
 import dataclasses
 import logging
-from typing import TYPE_CHECKING
-
-from msgspec.structs import replace
 
 from splitledger.concurrency import now_s, stop
-from splitledger.config.node import NodeConfig
 from splitledger.config.timing import LOOK_S, QUEUE_LOOK_S
 from splitledger.errors import ClosedError, FatalError
 from splitledger.jobs import code
 from splitledger.jobs.contacts import Contacts
 from splitledger.jobs.folders import folder_of, lay_out
+from splitledger.jobs.own_process import operator_for
+from splitledger.jobs.queue_api import QueueApi
 from splitledger.jobs.queue_follower import QueueFollower
 from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.operations.operator import Operator
@@ -27,9 +25,6 @@ from splitledger.protocol.queue import Queued
 from splitledger.transport.bypass import Bypass
 from splitledger.trunk.log.reader import TRIM_ENTRIES
 
-if TYPE_CHECKING:  # as the API imports the upgrade, which imports this module
-    from splitledger.jobs.queue_api import QueueApi
-
 log = logging.getLogger(__name__)
 
 
@@ -37,7 +32,7 @@ log = logging.getLogger(__name__)
 class JobLifecycle:
     _copy: QueueReplica
     _follower: QueueFollower
-    _api: "QueueApi"
+    _api: QueueApi
     _contacts: Contacts
     _only: str | None = None  # the one run that it opens, and which it leaves open
 
@@ -80,7 +75,7 @@ class JobLifecycle:
     async def _watch(self, run: str, turn: int, memory: Memory) -> None:
         """Sees one turn of a job to its end."""
         copy, api, decision = self._copy, self._api, Decision(memory)
-        asking = _asking(lay_out(copy, job := copy.job(run)), self._contacts.bypass_for(run))
+        asking = operator_for(lay_out(copy, job := copy.job(run)), self._contacts.bypass_for(run))
         released = job.end
         try:
             with asking as operator, api.waits.on(lambda: "" if decision.close else decision.words):
@@ -174,7 +169,7 @@ async def is_kept(
 ) -> bool:
     """Says whether servers in two zones have the log on their disks, by default all of it."""
     end = end or job.end
-    with _asking(lay_out(copy, job), bypass) as operator:
+    with operator_for(lay_out(copy, job), bypass) as operator:
         statuses = (await operator.survey()).items()
         alike = {name: of for name, of in statuses if of and of.generation == generation}
         ends = {
@@ -188,18 +183,3 @@ async def is_kept(
             except FatalError:
                 return False
     return copy.survive_a_loss(ends)
-
-
-async def gone_from(copy: QueueReplica, job: Queued) -> list[str]:
-    """Returns the servers that have left the job, as far as this server's process for it says."""
-    with _asking(lay_out(copy, job)) as operator:
-        status = await operator.inspect(copy.config.name)
-    return status.roster.at("drained", "retired") if status else []
-
-
-def _asking(config: NodeConfig, bypass: Bypass | None = None) -> contextlib.closing[Operator]:
-    """This server's own process is dialled where it listens, and not as the others know it."""
-    here = {config.name: (config.listen or "").replace("0.0.0.0:", "127.0.0.1:")}
-    operator = Operator(replace(config, servers=config.servers | here))
-    operator.network.bypass = bypass
-    return contextlib.closing(operator)

@@ -124,7 +124,7 @@ class Lives(Story):
     @contextlib.contextmanager
     def staged(self):
         fakes = {
-            "_asking": lambda job, _=None: contextlib.nullcontext(JobsOperator(self, job)),
+            "operator_for": lambda job, _=None: contextlib.nullcontext(JobsOperator(self, job)),
             "lay_out": lambda _, job: job,
             "folder_of": lambda *_: SimpleNamespace(code=None),
             "code": SimpleNamespace(is_here=lambda *_: True),

@@ -12,10 +12,9 @@ from typing import IO, Any
 
 import psutil
 
+from splitledger.cli import EPOCH
 from splitledger.config.folder import RunFolder
 from splitledger.errors import BadInputError, FatalError
-
-EPOCH = "epoch: "  # begins a line in which `run --tell-epochs` has an epoch's scores as JSON
 
 # Any other option has the name of its argument.
 _OPTIONS = {"folder": "--dir", "specificities": "--specificity", "thresholds": "--threshold"}

@@ -14,7 +14,7 @@ from splitledger.config.zones import latest
 from splitledger.identity.succession import SignedGeneration
 from splitledger.jobs.contacts import Contacts
 from splitledger.jobs.folders import folder_of
-from splitledger.jobs.lifecycle import gone_from
+from splitledger.jobs.own_process import gone_from
 from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.jobs.upgrade.holdings import Gathered, StoredLog, gather, is_needed
 from splitledger.jobs.upgrade.old_queue import Begun, OldQueue, notice_files
