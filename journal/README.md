@@ -4,22 +4,22 @@ Each file here records one decision: the problem, the options with their numbers
 
 | Read | We chose | Because |
 |---|---|---|
-| [The starting design](design.md) | A step is first computed, then decided, and only then applied. | A crash before the decision has nothing to corrupt, and a crash after it loses nothing. |
-| [Deciding](deciding.md) | etcd only puts entries in order, and one pure function decides each step. | All servers then agree without asking each other, and the rules can be simulated. |
+| [The starting design](design.md) | A step is first computed, then decided, and only then applied. etcd only orders entries, and [one pure function](deciding.md) decides. | A crash before the decision has nothing to corrupt, and a crash after it loses nothing. |
 | [Sealed leases](sealed-leases.md) | A step needs two entries, `Save` and `Seal`. | With one entry, a paused server saved a step 130 s late. |
-| [Committed is final](finality.md) | The ledger has four members, and none votes with the disk that it finds. | Plain etcd can lose a committed entry when a member returns with an old disk. |
+| [Committed is final](finality.md) | [One ledger](one-log.md) orders all jobs. It has four members, and none votes with the disk that it finds. | Plain etcd can lose a committed entry when a member returns with an old disk. |
 | [Counting by zone](zones.md) | Nothing is confirmed until it is on disks in two zones. | Three copies in one data centre are lost together. |
-| [One log](one-log.md) | One ledger orders all jobs and their queue. | A second store for the queue had caused 143 of 403 bugs. |
-| [One coordinator](coordinator.md) | One server, named in the log, plans where steps run and closes rounds. | Servers that each worked out their own duties could disagree. |
 | [Mirrors and pruning](disks.md) | A hospital computes lost steps again, or signs away the steps that it has mirrored. | Its weights may not leave the hospital, so nobody else can keep a copy. |
+| [Homes](one-credit.md) | [One coordinator](coordinator.md) packs the hospitals onto servers, and each server decides who sends next. | Only a connection in constant use runs at full speed, and only a server knows its own link. |
+| [Lanes](lanes.md) | A payload travels in small pieces on a pool of connections, [while it is still being computed](tiles.md). | One connection cannot fill a long link, and equal stripes waited for the unluckiest. |
+| [Shared sums](shared-sums.md) | A server stores one sum for a group of a large trunk's steps. | Three copies of each gradient allowed ResNet-50 only 11 steps a second on three servers. |
+| [The narrow cut](narrow-cut.md) | On request, learned projections shrink what a study sends. | On a thin link only bytes matter, and the smallest plain format still takes 83 KiB a study. |
 | [The update rule](update-rule.md) | The trunk learns with Muon and a look-ahead. | Its gradients arrive late, which harms Adam more. |
 | [Reading](reading.md) | Activations count as patient data, and only labels get [a guarantee](label-protection.md). | Scans can be reconstructed, and [noise does not prevent that](leakage.md). |
-| [Versions](versions.md) | The wire, the rules and the arithmetic each have a number. | A stored job must give the same bits under every later release. |
 | [Simulation](simulation.md) | The real nodes run on virtual time, with seeded faults. | Any failure can be repeated exactly. |
 
 ## All decisions
 
-A journal is history: its figures and commands are of the commits that it names, and [the docs](../docs/index.md) have this version's. Most options that were
+A journal is history: its figures and commands are of the commits that it names, and [the docs](../docs/index.md) have this version's. [Some benchmarks have been deleted](tidying.md#benchmarks). Most options that were
 built can be had with `git checkout`. Where one was only a trial, or only reasoned through, the file says so. [The glossary](../docs/reference/glossary.md) has
 today's words, and [another page](older-words.md) has the others.
 
@@ -56,7 +56,7 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | speed | we chose | over |
 |---|---|---|
 | [Homes, timetables and one credit](one-credit.md) | hospitals packed onto servers, each of which decides who sends next | credits from the coordinator, with lags, trials and searches |
-| [One scheduler](scheduler.md) | credits from one place, taken before any weights are read | sixteen rules that each saw a part |
+| [One scheduler](scheduler.md), since replaced | credits from one place, taken before any weights are read | sixteen rules that each saw a part |
 | [Fewer rules](fewer-rules.md) | delete the six that no scene, test or seed needs | keeping every repair |
 | [One coordinator](coordinator.md) | a coordinator named in the log | duties that each server derives |
 | [Transport](transport.md) | OpenSSL on our own buffers, and two loops in C | Python's `ssl`; gRPC |
@@ -64,8 +64,8 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [Measured leases](measured-leases.md) | a hospital times its own steps, and a long lease binds nobody else | a value worked out beforehand; leases that are extended |
 | [Public TLS](public-tls.md) | one C module on the system's OpenSSL | Intel's AES as a provider; private bindings; `ssl`; pyOpenSSL's public calls |
 | [Workers](workers.md) | every pass has a process of its own, and may have several threads | threads alone; forks that hold several passes; slices of a batch |
-| [Long links](long-links.md) | keep to the connection that is up to speed, and ask ahead | overlapping uploads; larger buffers |
-| [Filling long links](stripes.md) | stripes on lanes that all steps share | a pool of connections; wider buffers |
+| [Long links](long-links.md), since replaced | keep to the connection that is up to speed, and ask ahead | overlapping uploads; larger buffers |
+| [Filling long links](stripes.md), since replaced | stripes on lanes that all steps share | a pool of connections; wider buffers |
 | [Three round trips](early-grants.md) | an ask that names no step, and news that stays | submitting a step early |
 | [Stalls and cold lanes](stalls.md) | gentle probes, and lanes that are kept warm | stripes on thin links |
 | [Lossy and wavering paths](wavering-paths.md) | stripes on lossy links, and staying with warm lanes | unequal stripes |
@@ -91,7 +91,7 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [One log](one-log.md) | one ledger for all jobs, no retirement for absence, and sealed models | a queue without a vote; inferring absence; rebuilding chains |
 | [Testing every state of a job](job-states.md) | a search of the queue's states, with the real decisions | `serve` in the simulator; more rows on real processes |
 | [Taking over an old queue](taking-over.md) | servers that convert by themselves | a command for each kit |
-| [Flow control](flow-control.md) | measure the link, pace both directions just below it, and upload by a timetable; on a thin link, downloads take turns | two uploads at once; stripes and one stream, in a model |
+| [Flow control](flow-control.md), since replaced | measure the link, pace both directions just below it, and upload by a timetable; on a thin link, downloads take turns | two uploads at once; stripes and one stream, in a model |
 | [Shortages](shortages.md) | a spoilt thread or a lost fork is replaced | starting the whole node again |
 | [Memory](memory.md) | tcmalloc where it is installed | a heap of our own in C; keeping all freed memory, or an allowance |
 | [Resuming](resuming.md), since deleted | the ledger comes back while servers import PyTorch | one after the other |
@@ -167,6 +167,7 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [Physical units](physical-units.md) | a fixed window for CT, and a named one where the unit is unknown | the header's window; guessing from the pixels |
 | [Checking the fixes](check-of-the-known-faults.md) | one curve for PET in a known unit | stretching each study |
 | [Three splits](three-splits.md) | a test split that no node reads | two sides, and a filter |
+| [Readers do not guess](readers-do-not-guess.md) | a refusal that names the key which decides | longer lists of words |
 | [Idle keys](idle-keys.md) | refusing a key that cannot act | a warning; writing the rate into the user's optimiser |
 | [Tasks](tasks.md) | one object, given with the network's code | a table in the job |
 | [Cutting a whole model](cutting.md) | record a real run into a `torch.fx` graph | symbolic tracing; `torch.export` |
@@ -202,6 +203,7 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [One engine for replay](one-engine.md) | the same tasks for a folder, an operator and a hospital | a hospital's own loop |
 | [Documentation](documentation.md) | a test types the pages into shells | generated pages |
 | [A short manual](short-manual.md) | pages for their readers, and a reference that is generated from the code | a sentence for every exception |
+| [Tidying](tidying.md) | no benchmark that nothing uses, and no import cycle | keeping every script that gave a figure |
 | [Three readers' questions](readers.md) | thirty questions, written before the pages were read | trusting the writers |
 | [The docs' site](docs-site.md) | Sphinx with MyST, given the whole repository | Zensical; MkDocs |
 | [A hospital's own limits](own-limits.md) | a valve under TLS, and each rest in the log | counting in TLS; a clamp on the window; comparing clocks |
