@@ -163,7 +163,7 @@ class TrunkServer(Keeper):
             replicas,
             self._watch,
             workers,
-            lambda: attachment.is_in_touch,
+            lambda: attachment.can_finish_steps,
             lambda: self._load() >= 0.5,  # as it has credits for twice the passes that it computes
             self._tasks,
             repeats=repeats,

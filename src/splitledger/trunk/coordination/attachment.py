@@ -71,12 +71,22 @@ class Attachment:
     @property
     def is_in_touch(self) -> bool:
         """With the ledger and a coordinator. It outlasts an election, so that hospitals stay."""
+        return self._reader.ready and self._is_in_step
+
+    @property
+    def can_finish_steps(self) -> bool:
+        """A step needs no write of this server's log, so a slow disk only holds new steps back."""
+        return self._reader.is_following and self._is_in_step
+
+    @property
+    def _is_in_step(self) -> bool:
+        """With a coordinator that hears it."""
         if self._reader.has_closed_log:
-            return True  # there is neither
+            return True  # there is none
         is_behind = self._to_read and self._archive.state.position < self._to_read[0].position
         lags = self._to_read and is_behind and now_s() - self._to_read[1] > GRACE_S
         is_heard = self._has_compared and now_s() < self._in_touch_until_s
-        return self._reader.ready and not lags and is_heard
+        return is_heard and not lags
 
     def hand_in(self, entry: Save | Seal) -> None:
         """For the next group commit. It may be lost on the way, or land at any later time."""

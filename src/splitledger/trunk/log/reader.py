@@ -212,7 +212,13 @@ class LogReader:
 
     @property
     def ready(self) -> bool:
-        """Caught up since it started, hearing from the ledger, and getting it onto its disk."""
+        """Following the log, and getting it onto its disk."""
+        is_writing = self._archive.disk_stall_s < timing().silence_s
+        return self.has_closed_log or (self.is_following and is_writing)
+
+    @property
+    def is_following(self) -> bool:
+        """Caught up since it started, and hearing from the ledger."""
         return self.has_closed_log or (
             self._caught_up
             and not (self._halted.done() or self.comparisons.may_be_fatal)
@@ -220,7 +226,6 @@ class LogReader:
             and self._state.roster.counts(self._peers.name)
             and not self._has_later_zones()
             and now_s() - self._heard_s < timing().out_of_touch_s
-            and self._archive.disk_stall_s < timing().silence_s
         )
 
     @property

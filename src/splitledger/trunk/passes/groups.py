@@ -79,7 +79,7 @@ class Groups:
     _replicas: Replicas
     _watch: Watch
     _workers: Workers
-    _is_in_touch: Callable[[], bool]
+    _can_finish_steps: Callable[[], bool]
     _is_busy: Callable[[], bool]  # its processors have enough passes
     _tasks: asyncio.TaskGroup  # which outlasts any conversation
     _memory: Recycler = field(default_factory=Recycler)
@@ -173,7 +173,7 @@ class Groups:
     async def _store(self, blob: Blob, data: Buffer, members: list[Member]) -> tuple[str, ...]:
         serials = tuple(dict.fromkeys(member.serial for member in members))
         # A server that is cut off would otherwise offer a replica to every other in turn.
-        async with self._watch.declining("not-ready", lambda: not self._is_in_touch()):
+        async with self._watch.declining("not-ready", lambda: not self._can_finish_steps()):
             await self._log.until(lambda: not self.are_rounds_behind)
             return await self._replicas.keep_gradient(blob, data, serials)
 

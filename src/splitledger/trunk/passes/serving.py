@@ -90,7 +90,7 @@ class Passes:
             return await channel.send(self._redirect(hospital))
         # While this conversation lasts, the hospital knows that its step is in good hands.
         while not await self._log.until(lambda: state.is_over(step.id), KEEPALIVE_S):
-            self._require_in_touch()
+            _require_ready(self._attachment.can_finish_steps)
         self._admission.note_decided(granted)
         if state.accounts[hospital].batches.needs(step.batch):  # after a false vote, say
             self._shares.entries.spend(hospital)
@@ -110,7 +110,8 @@ class Passes:
         # Without the hospital's signature, the step could never be refused.
         if submission.step.id.hospital != hospital or not state.is_from(hospital, submission):
             raise DeclinedError("forbidden")
-        await self._require_caught_up(lambda: state.position >= submission.position)
+        _require_ready(self._attachment.can_finish_steps)
+        await self._require_read(lambda: state.position >= submission.position)
 
     async def _until_its_turn(
         self, channel: Channel, ask: Ask, memory: contextlib.AsyncExitStack
@@ -169,7 +170,7 @@ class Passes:
         """
         channel, granted_ahead_s = granted.channel, day_ahead_s()
         hospital = channel.peer
-        self._require_in_touch()
+        _require_ready(self._attachment.is_in_touch)
         # On a thin link, its keepalives may wait behind the payloads of its other steps.
         queue_s = min(LONGEST_QUEUE_S, (self._log.state.in_flight - 1) * ask.crossing_us / 1e6)
         patience_s = timing().silence_s + queue_s
@@ -220,15 +221,18 @@ class Passes:
         return RetiredHospitals(self._log)
 
     async def _require_caught_up(self, has_read_enough: Callable[[], bool]) -> None:
-        """The hospital may have heard from a server that has read more of the log than this one."""
-        self._require_in_touch()
-        if not await self._log.until(has_read_enough, ANSWER_S):
-            raise DeclinedError("not-ready")
+        _require_ready(self._attachment.is_in_touch)
+        await self._require_read(has_read_enough)
 
-    def _require_in_touch(self) -> None:
-        """Declines if this server is cut off, so that the hospital tries another server."""
-        if not self._attachment.is_in_touch:
-            raise DeclinedError("not-ready")
+    async def _require_read(self, has_read_enough: Callable[[], bool]) -> None:
+        """The hospital may have heard from a server that has read more of the log than this one."""
+        _require_ready(await self._log.until(has_read_enough, ANSWER_S))
+
+
+def _require_ready(is_ready: bool) -> None:
+    """Declines if this server is cut off, so that the hospital tries another server."""
+    if not is_ready:
+        raise DeclinedError("not-ready")
 
 
 def _last_step_of(hospital: str, ask: Ask) -> StepId:

@@ -1,0 +1,22 @@
+"""A job whose servers all have slow disks is slow, and has none of its steps refused."""
+
+import pytest
+
+from tests.simulation.test_cut_links import PROMISED_GAP_S, gap_s, speed, training
+
+
+@pytest.mark.parametrize("write_s", [1.2, 2.4, 4.0])
+def test_no_step_is_refused_because_the_log_waits_for_the_disk(write_s: float) -> None:
+    with training("abc", lease_s=60.0) as alliance:
+        for server in alliance.servers:
+            server.disk.slowness = write_s / server.disk._sync_s
+        assert speed(alliance, 60)
+        assert not [what for what in alliance.world.seen if what.startswith("refused")]
+
+
+@pytest.mark.parametrize("hung", range(3))
+def test_one_disk_that_hangs_still_holds_up_nobody(hung: int) -> None:
+    with training("abc") as alliance:
+        hung_s, alliance.servers[hung].disk.slowness = alliance.world.now_s, 1e6
+        speed(alliance, 12)
+        assert gap_s(alliance, hung_s, alliance.world.now_s) <= PROMISED_GAP_S
