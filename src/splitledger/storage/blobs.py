@@ -35,6 +35,7 @@ from splitledger.protocol.ports import Fill, Take
 from splitledger.protocol.steps import DIGEST_BYTES, Blob
 from splitledger.storage.files import drop_from_cache, files_in, make_folder, sync_folder
 from splitledger.storage.stamps import Stamp, stamp_in, stamp_of
+from splitledger.storage.write_behind import write_behind
 from splitledger.threads import Threads
 
 log = logging.getLogger(__name__)
@@ -291,8 +292,9 @@ class BlobFiles:
         path = self._folder / _name_of(blob)
         with path.open("rb") as file:
             size_bytes = (status := os.fstat(file.fileno())).st_size
-            is_new = blob.kind == "gradient" and abs(time.time() - status.st_mtime) < _NEW_S
-            if not (part.start or is_new):
+            is_to_be_added = part.stop is None and size_bytes > chunks.CHUNK_BYTES
+            is_new = is_to_be_added or abs(time.time() - status.st_mtime) < _NEW_S
+            if not (part.start or (blob.kind == "gradient" and is_new)):
                 drop_from_cache(path)
             data = allocate(len(range(size_bytes)[part]))
             file.seek(part.start)
@@ -315,6 +317,7 @@ class BlobFiles:
             draft.file = file = draft.file or _new_draft(path)
             _append(file, memoryview(chunk), is_cached=blob.kind == "gradient")  # to be added up
             if not is_last:
+                write_behind(file.fileno())
                 return
             os.fsync(file.fileno())
             file.close()

@@ -16,8 +16,10 @@ import filelock
 from splitledger.concurrency import Waits
 from splitledger.config.timing import FOLDER_LOCK_S, LOOK_S
 from splitledger.errors import BadInputError
+from splitledger.protocol.chunks import chunks_of
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.steps import digest
+from splitledger.storage.write_behind import write_behind
 from splitledger.whole_files import files_in as files_in
 from splitledger.whole_files import make_folder as make_folder
 from splitledger.whole_files import sync_folder as sync_folder
@@ -38,7 +40,10 @@ def write_durably(
         with draft.open("wb") as file:
             if mode is not None:
                 os.fchmod(file.fileno(), mode)
-            file.write(data)
+            for chunk in chunks_of(len(data)):
+                if chunk.start:
+                    write_behind(file.fileno())
+                file.write(memoryview(data)[chunk])
             file.flush()
             os.fsync(file.fileno())
         draft.replace(path)
