@@ -180,3 +180,13 @@ def test_a_new_coordinator_moves_nobody() -> None:
     assert coordinator.plan_after(HEARTBEAT_S).homes == before.homes
     coordinator.able = all_of_them
     assert coordinator.plan_after(3).homes == before.homes
+
+
+@pytest.mark.parametrize(("growing_s", "stays"), [(0.0, False), (0.25, True)])
+def test_a_site_whose_steps_wait_for_a_sum_is_not_taken_for_absent(growing_s, stays) -> None:
+    coordinator = Coordinator(3000, 1000, 1000, 1000, servers=2)
+    coordinator.planner = Planner(Plan(), False, lambda _: 16, growing_s)
+    coordinator.own_s = collections.defaultdict(lambda: 1.0)
+    before = coordinator.plan_after(5).homes
+    del coordinator.lags_s["hospital-0"]
+    assert (not moved(before, coordinator.plan_after(6).homes)) == stays

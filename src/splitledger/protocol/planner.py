@@ -35,6 +35,7 @@ ALIKE = 1.5  # times the usual: a server at which steps take no longer counts as
 OVERDUE_TIMES = 3  # as long as steps usually take: a site that lags so long sets no pace
 THIN_EDGE = 0.1  # of its capacity is left to a server whose link to the hospitals is slow
 _WORTH_A_HOME = 4  # steps in a group. With fewer, storage takes little beside long passes.
+_GROUPS_A_STAY = 8  # between two rebalancings, as a site that moves waits for a further sum
 _SAMPLES = 5  # of each site
 
 
@@ -197,6 +198,8 @@ class Planner:
         for name, of in batches.items():
             site = self._sites[name]
             absent_s = now_s - max(site.heard_s, self._first_heard_s) - LONGEST_SPACING_S
+            if self._growing_s and site.passes:  # nothing is heard of steps that wait for a sum
+                absent_s -= OVERDUE_TIMES * site.usual(lambda lag: lag.took_s)
             cycle_s = max(self._cycle_s(name), (site.lag_s or 0) / self._in_flight(name), absent_s)
             most = 2 * largest_left * plan.cycle_s / cycle_s if cycle_s > 0 else math.inf
             loads[name] = min(of.left, max(1.0, most))
@@ -218,7 +221,8 @@ class Planner:
             names.sort(key=collections.Counter(itertools.chain(*struck)).__getitem__)  # few move
             groups = [([n for n in loads if n not in slow], names[:half]), (slow, names[half:])]
         is_due = capacities.keys() != self.plan.shares.keys()
-        if is_due := is_due or not 0 <= now_s - self._balanced_s < PLANNED_S:
+        stays_s = max(PLANNED_S, _GROUPS_A_STAY * self._growing_s)
+        if is_due := is_due or not 0 <= now_s - self._balanced_s < stays_s:
             self._balanced_s = now_s
         homes: Homes = {}
         for sites, servers in groups:
