@@ -14,6 +14,13 @@ def test_a_measured_lease_follows_the_slowest_of_the_last_eight_steps() -> None:
     assert asked_s == [41] * 8 + [USUAL_LEASE_S]
 
 
+def test_a_large_trunks_lease_has_room_for_the_groups_before_its_own() -> None:
+    gauges = [LeaseGauge(*each) for each in ((None, 340e6), (None, 1.1e6), (3, 340e6))]
+    for gauge in gauges:
+        gauge.note_saved(0.1)
+    assert [gauge.lease_s for gauge in gauges] == [42, USUAL_LEASE_S, 3]
+
+
 def test_an_overrun_doubles_the_lease_up_to_a_limit_unless_the_job_has_set_it() -> None:
     measured, fixed = LeaseGauge(None), LeaseGauge(3)
     for overrun_s, next_s in (30, 60), (LONGEST_LEASE_S, LONGEST_LEASE_S):

@@ -123,6 +123,7 @@ class SettlingHashes:
 class HospitalHashes:
     cut = CUT
     held_out_batches = 1
+    trunk_gradient_bytes = len(mix())
     has_trunk_statistics = False
     statistics_batches = 32
     settles = True

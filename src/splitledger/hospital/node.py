@@ -183,7 +183,7 @@ class Hospital:
         self._home = home = HomeServer(boundary, servers, changed, waits, ports.is_served)
         in_flight = ports.in_flight or job.in_flight_of(name)
         self._places = places = Places(in_flight)
-        self._gauge = gauge = LeaseGauge(job.lease_s)
+        self._gauge = gauge = LeaseGauge(job.lease_s, model.trunk_gradient_bytes)
         self._grants = grants = Grants(
             boundary, places, servers, state, lambda: gauge.lease_s, waits, ports.busy_percent
         )

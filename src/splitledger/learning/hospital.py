@@ -100,6 +100,8 @@ class BottomAndHead:
         self.loss = self._protection.weighing(loss) if self._protection else loss
         self.findings, self.held_out_identities = studies.findings, studies.held_out_identities
         self.cut, self.training_count = self._network.cut, job.studies_of(name)
+        trunk = self._network.trunk
+        self.trunk_gradient_bytes = sum(trunk.initial[name].nbytes for name in trunk.trained)
         self.has_trunk_statistics = self._network.has_own_statistics
         self.statistics_batches = settling.statistics_batches(job)
         self.settles = settling.is_done_in(job)

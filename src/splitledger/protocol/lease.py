@@ -20,6 +20,7 @@ from splitledger.protocol.state import State
 from splitledger.protocol.steps import Step
 
 _STEPS_REMEMBERED = 8
+_WAITING_BYTES_S = 32 << 20  # of the trunk's gradient: a step may wait for two groups to grow
 
 
 def lease_for(pass_s: float) -> int:
@@ -43,13 +44,15 @@ class LeaseGauge:
     the computing at either end, the servers' disks and links, or the ledger.
     """
 
-    def __init__(self, of_the_job_s: float | None) -> None:
+    def __init__(self, of_the_job_s: float | None, gradient_bytes: int = 0) -> None:
         self._of_the_job_s = of_the_job_s
+        # All the steps that it remembers may have shared one sum, which was stored without a wait.
+        self._least_s = max(USUAL_LEASE_S, lease_for(gradient_bytes / _WAITING_BYTES_S))
         self._needed_s = collections.deque[float](maxlen=_STEPS_REMEMBERED)
 
     @property
     def lease_s(self) -> float:
-        measured_s = max(USUAL_LEASE_S, *self._needed_s or [FIRST_LEASE_S])
+        measured_s = max(self._least_s, *self._needed_s or [FIRST_LEASE_S])
         return self._of_the_job_s or min(measured_s, LONGEST_LEASE_S)
 
     def note_saved(self, took_s: float) -> None:

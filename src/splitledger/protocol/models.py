@@ -181,6 +181,10 @@ class HospitalModel(Protocol):
     def held_out_batches(self) -> int: ...
 
     @property
+    def trunk_gradient_bytes(self) -> int:
+        """Returns about how much a server must store for a step that goes alone."""
+
+    @property
     def has_trunk_statistics(self) -> bool:
         """Whether the trunk has running statistics, which must be measured before it can score."""
 
