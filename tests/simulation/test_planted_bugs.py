@@ -49,6 +49,7 @@ from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.log.window import Window
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.passes import proposals
+from splitledger.trunk.passes.gathering import Gathering
 from splitledger.trunk.passes.groups import Groups
 from splitledger.trunk.replicas import placement
 from splitledger.trunk.replicas.census import Census
@@ -510,9 +511,9 @@ def group_takes_a_step_that_waits_for_another(patch: Patch) -> None:
     patch.setattr(Groups, "_may_wait", lambda *_: True)
     patch.setattr(Groups, "_savable_together", lambda self, members: members)
 
-    @around(patch, Groups, "_in_turn")
+    @around(patch, Gathering, "in_turn")
     def _(true, self):
-        voted = [each for each in self._waiting if each.save and not each.goes_alone]
+        voted = [each for each in self.waiting if each.save and not each.goes_alone]
         return (members := true()) and [*members, *(e for e in voted if e not in members)]
 
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.simulation.shared_disk import on_one_disk
 from tests.simulation.test_cut_links import PROMISED_GAP_S, gap_s, speed, training
 
 
@@ -20,3 +21,10 @@ def test_one_disk_that_hangs_still_holds_up_nobody(hung: int) -> None:
         hung_s, alliance.servers[hung].disk.slowness = alliance.world.now_s, 1e6
         speed(alliance, 12)
         assert gap_s(alliance, hung_s, alliance.world.now_s) <= PROMISED_GAP_S
+
+
+@pytest.mark.parametrize(("buffers", "most_gradients"), [(21, 0.6), (5, 1.5), (0, 3.6)])
+def test_a_vit_on_one_disk_has_no_step_refused(buffers: int, most_gradients: float) -> None:
+    outcome = on_one_disk(mb_s=1000, buffers=buffers, for_s=80)
+    assert not outcome.refused and outcome.saved >= 60
+    assert outcome.written / outcome.saved <= most_gradients, "where a lone step takes three"

@@ -16,7 +16,8 @@ from splitledger.protocol.lease import Lease
 from splitledger.protocol.messages import Submission
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.steps import Blob, Step, digest
-from splitledger.trunk.passes.groups import GROWING_BYTES_S, Groups, Member
+from splitledger.trunk.passes.gathering import Member
+from splitledger.trunk.passes.groups import GROWING_BYTES_S, Groups
 from splitledger.trunk.passes.proposals import Proposals
 from splitledger.trunk.passes.watch import Watch
 from tests.protocol.scripts import A, B, close, prepare, step
@@ -37,14 +38,15 @@ class Bench:
         def hand_in(entry) -> None:
             self._tasks.append(asyncio.create_task(server.reader.propose(GroupCommit((entry,)))))
 
-        self.server, self.is_busy, self.revoked, self._tasks = server, True, b"", []
+        self.server, self.revoked, self._tasks = server, b"", []
+        self.load, self.has_one_home = 1.0, False
         self.storing_s, self.storing, self.most_storing = 0.1, 0, 0
         self.stored: list[tuple[Blob, tuple[bytes, ...]]] = []
         self.proposals = Proposals(server.archive, server.reader, hand_in, asyncio)
         self.groups = Groups(
             *(TrunkHashes(Overflows()), GROWING_BYTES_S, 4, 8, most_stored, server.archive),
             *(self.proposals, self, Watch(server.archive), mock.Mock(run=run)),
-            *(lambda: True, lambda: self.is_busy, asyncio),
+            *(lambda: True, lambda: self.load, lambda _: self.has_one_home, asyncio),
         )
         self.groups.limit_to(buffers * GROWING_BYTES_S)
 
@@ -85,6 +87,9 @@ class Bench:
             member = await self.computed(each, lease_s)
             self.groups.save(member, prepare(each, each.id.sequence // 2))
 
+    def credits(self, pass_s: float) -> int:
+        return self.groups.gathering.credits_within(20, pass_s, share=1)
+
     @property
     def proposed(self) -> list[list[Step]]:
         entries = map(decode_entry, self.server.ledger.entries)
@@ -107,9 +112,10 @@ async def test_a_group_grows_only_while_its_server_is_busy(server: Lone) -> None
     await bench.voted(step(1), step(2))
     await asyncio.sleep(0.5)
     assert not bench.stored
-    bench.is_busy = False
+    bench.load = 0
     await asyncio.sleep(0.3)
     assert server.state.saved == 3
+    await asyncio.sleep(1)
     member = await bench.computed(step(3))
     assert member.shard, "with nothing to gain, it is stored ahead of its vote"
 
@@ -188,11 +194,58 @@ async def test_slow_disks_make_no_step_go_alone_and_hold_new_ones_back(server: L
     await bench.voted(*(first := [step(n) for n in (1, 2, 3, 4)]))
     await asyncio.sleep(0.1)
     await bench.voted(*others)
-    assert bench.groups.credits_within(10) == 2, "as two buffers are left"
+    assert bench.credits(pass_s=0) == 6, "as the next sum has two steps already"
     bench.storing_s = 1
     await asyncio.sleep(LEASE_S)
     assert bench.proposed == [first, others] and len(bench.stored) == 2
-    assert (server.state.saved, bench.groups.credits_within(10)) == (7, 10)
+    assert (server.state.saved, bench.credits(pass_s=0)) == (7, 8)
+
+
+@alone
+async def test_steps_gather_behind_a_group_of_one_at_an_idle_server(server: Lone) -> None:
+    bench = await Bench(server).begin()
+    bench.storing_s = 2
+    await bench.voted(step(1))
+    bench.load = 0
+    for each in (later := [step(0, hospital=B), step(1, hospital=B), step(2)]):
+        await asyncio.sleep(0.3)
+        await bench.voted(each)
+    await asyncio.sleep(5)
+    assert [{*each} for each in bench.proposed] == [{*later}] and len(bench.stored) == 2
+
+
+@alone
+async def test_steps_behind_a_slow_lone_one_do_not_go_alone_too(server: Lone) -> None:
+    bench = await Bench(server).begin()
+    await asyncio.sleep(2)
+    bench.storing_s, first = 0.55 * LEASE_S, asyncio.create_task(bench.voted(step(1)))
+    await asyncio.sleep(0.1)
+    bench.storing_s = 0.1
+    await bench.voted(*(later := [step(n) for n in (2, 3, 4)]))
+    await first
+    await asyncio.sleep(2)
+    assert server.state.saved == 5 and bench.proposed[0][-2:] == later[1:]
+
+
+@alone
+async def test_a_step_waits_for_the_buffers_of_a_group_that_is_under_way(server: Lone) -> None:
+    bench, steps = await Bench(server, buffers=3).begin(), [step(n) for n in (1, 2, 3, 4)]
+    await bench.voted(*steps)
+    await asyncio.sleep(1)
+    assert bench.proposed == [steps[:2], steps[2:]] and len(bench.stored) == 2
+
+
+@alone
+async def test_a_step_of_a_hospital_that_has_just_moved_here_waits(server: Lone) -> None:
+    bench = await Bench(server).begin()
+    bench.has_one_home = True
+    assert (await bench.computed(step(2))).gradient and not bench.stored
+
+
+@alone
+async def test_long_passes_keep_their_credits_beside_few_buffers(server: Lone) -> None:
+    bench = await Bench(server, buffers=3).begin()
+    assert [bench.credits(pass_s) for pass_s in (0.01, 10)] == [2, 20]
 
 
 @alone

@@ -164,7 +164,8 @@ class TrunkServer(Keeper):
             self._watch,
             workers,
             lambda: attachment.can_finish_steps,
-            lambda: self._load() >= 0.5,  # as it has credits for twice the passes that it computes
+            self._load,
+            lambda hospital: len(peers.plan.homes.get(hospital, ())) == 1,
             self._tasks,
             repeats=repeats,
         )
@@ -501,8 +502,10 @@ class TrunkServer(Keeper):
         longest_s = min(ANSWER_S, self._job.usual_lease_s / 4)
         is_held = max(unlogged_s, default=0) > longest_s or self._peers.is_slow(name)
         share = plan.shares.get(name, 1 / max(1, len(self._peers.ready)))
-        credits = 0 if is_held else self._groups.credits_within(self._credits_to_offer())
-        unlogged = len(unlogged_s) + self._groups.voted
+        pass_s = 2 * self._computing.computing_s + plan.lag_s
+        offered = 0 if is_held else self._credits_to_offer()
+        credits = self._groups.gathering.credits_within(offered, pass_s, share)
+        unlogged = len(unlogged_s) + self._groups.gathering.voted
         held_by: Stage = "credits" if credits else "rounds"  # or it is about to send its steps away
         held_by = "ledger" if is_held and not self._peers.is_slow(name) else held_by
         return Situation(self._state, plan, credits, share, unlogged, self._upload_s(), held_by)

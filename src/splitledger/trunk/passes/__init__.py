@@ -11,5 +11,6 @@ polls.py      asks that server, and a third if the two differ
 witness.py    is the other server's side
 saving.py     makes the `Save`
 groups.py     keeps the gradient on several disks, alone or in a sum with others
+gathering.py  says which gradients share the next sum
 proposals.py  proposes `Save` and `Seal`, or `Refuse`, until the log has decided
 """

@@ -10,7 +10,8 @@ from splitledger.protocol.models import Gradients
 from splitledger.protocol.steps import Blob, Step
 from splitledger.trunk.aggregation.versions import Served
 from splitledger.trunk.passes.admission import Granted
-from splitledger.trunk.passes.groups import Groups, Member
+from splitledger.trunk.passes.gathering import Member
+from splitledger.trunk.passes.groups import Groups
 
 
 class Kept(NamedTuple):
