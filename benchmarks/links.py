@@ -67,13 +67,17 @@ def move(ends: Ends, home: Path, connections: str, given: argparse.Namespace) ->
         return subprocess.check_output(command, text=True).strip()
 
 
-def provide_kits(home: Path, source: str, given: argparse.Namespace) -> None:
+def job_of(given: argparse.Namespace) -> str:
     studies = [STUDIES, *(NEIGHBOURS_STUDIES // given.neighbours for _ in range(given.neighbours))]
-    (home / "job.toml").write_text(
-        f"studies = {studies}\ntrunk_servers = {SERVERS}\nin_flight = {given.in_flight}\n"
+    return (
+        f"studies = {studies}\nin_flight = {given.in_flight}\n"
         f"batch_size = {USUAL_BATCH_SIZE // given.shrink}\n"
         + (f"[network]\ncut_kib = {given.cut_kib}\n" if given.cut_kib else "")
     )
+
+
+def provide_kits(home: Path, source: str, job: str) -> None:
+    (home / "job.toml").write_text(f"trunk_servers = {SERVERS}\n{job}")
     lines = ['job = "job.toml"', "[hosts]", *(f'{name} = "{SERVERS_HOST}"' for name in CORE)]
     (home / "alliance.toml").write_text("\n".join(lines))
     provision = [*PROGRAM, "provision", "alliance.toml", "--dir=alliance", "--trial"]
@@ -91,7 +95,7 @@ def until_written(path: Path, log: Path) -> None:
 
 def train_with(module: str, ends: Ends, home: Path, words: str, given: argparse.Namespace) -> str:
     """Trains with another framework, whose hospital keeps to one server."""
-    provide_kits(home, str(ROOT / "src"), given)
+    provide_kits(home, str(ROOT / "src"), job_of(given))
     program = [str(peers_python()), "-m", f"benchmarks.references.{module}"]
     with contextlib.ExitStack() as nodes:
         for role, end in ("trunk", ends.servers), ("hospital", ends.hospital):
@@ -112,13 +116,13 @@ def train_with(module: str, ends: Ends, home: Path, words: str, given: argparse.
     return f"{steps / given.seconds:.2f} steps/s"
 
 
-def train(ends: Ends, home: Path, version: str, given: argparse.Namespace) -> str:
+def trace_alliance(
+    ends: list[Ends], home: Path, version: str, job: str, seconds: float
+) -> list[Path]:
+    """Trains with a hospital at each of the `ends`, and returns their traces."""
     source = str((source_of(version) if version else ROOT) / "src")
-    traces = [home / f"steps-{number}.jsonl" for number in range(1 + given.neighbours)]
-    provide_kits(home, source, given)
-    if given.neighbours:
-        rule = f"ip rule add ipproto tcp dport {FIRST_PORT + 1}-{FIRST_PORT + SERVERS} unreachable"
-        subprocess.run([*ends.hospital, *rule.split()], check=True)
+    traces = [home / f"steps-{number}.jsonl" for number in range(len(ends))]
+    provide_kits(home, source, job)
 
     def start(end: list[str], name: str, **variables: str) -> None:
         command = [*end, *PROGRAM, "start", str(home / "alliance/kits" / name)]
@@ -127,17 +131,29 @@ def train(ends: Ends, home: Path, version: str, given: argparse.Namespace) -> st
 
     with contextlib.ExitStack() as nodes:
         for name in CORE:
-            start(ends.servers, name, PYTHONPATH=source)
+            start(ends[0].servers, name, PYTHONPATH=source)
         traced = f"{source}:{ROOT / 'benchmarks/trace'}"
         for number, trace in enumerate(traces):
-            start(
-                ends.hospital, f"hospital-{number}", PYTHONPATH=traced, BENCHMARK_TRACE=str(trace)
-            )
+            variables = {"PYTHONPATH": traced, "BENCHMARK_TRACE": str(trace)}
+            start(ends[number].hospital, f"hospital-{number}", **variables)
         until_written(traces[0], home / "hospital-0.log")
-        time.sleep(waits.WARMING_S + given.seconds)
-    refused = sum(log.read_text().count(" is refused: ") for log in home.glob("hospital-*.log"))
-    beside = sum(waits.steps_per_s(waits.warm_steps(each)) for each in traces[1:] if each.exists())
-    return f"{waits.in_one_line(traces[0])}; {refused} refused; {beside:.2f} steps/s beside it"
+        time.sleep(waits.WARMING_S + seconds)
+    return traces
+
+
+def refused_in(home: Path) -> int:
+    return sum(log.read_text().count(" is refused: ") for log in home.glob("hospital-*.log"))
+
+
+def train(ends: Ends, home: Path, version: str, given: argparse.Namespace) -> str:
+    if given.neighbours:
+        rule = f"ip rule add ipproto tcp dport {FIRST_PORT + 1}-{FIRST_PORT + SERVERS} unreachable"
+        subprocess.run([*ends.hospital, *rule.split()], check=True)
+    all_ends = [ends] * (1 + given.neighbours)
+    trace, *others = trace_alliance(all_ends, home, version, job_of(given), given.seconds)
+    beside = sum(waits.steps_per_s(waits.warm_steps(each)) for each in others if each.exists())
+    refused = refused_in(home)
+    return f"{waits.in_one_line(trace)}; {refused} refused; {beside:.2f} steps/s beside it"
 
 
 def main() -> None:

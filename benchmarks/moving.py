@@ -70,6 +70,6 @@ if __name__ == "__main__":
     given = parser.parse_args()
     if given.hosts:
         speed = bytes_s(given.hosts * given.connections, given.port, given.seconds)
-        print(f"{speed / given.payload_bytes:.2f} steps/s")
+        print(f"{speed / given.payload_bytes:.3g} steps/s")
     else:
         serve(given.port)

@@ -12,16 +12,19 @@ import contextlib
 import fcntl
 import multiprocessing
 import os
+import random
+import signal
 import struct
 import subprocess
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 from splitledger.memory_files import memory_file
 
-HOSPITAL_HOST = "192.0.2.1"
-SERVERS_HOST = "192.0.2.2"
+SERVERS_HOST = "192.0.2.2"  # and the hospitals have the odd addresses
+_WITHIN = "ip", "netns", "exec"
 
 # From <linux/if_tun.h>.
 _TUNSETIFF, _TUNSETOFFLOAD = 0x400454CA, 0x400454D0
@@ -51,50 +54,82 @@ class Ends:
 
     hospital: list[str]
     servers: list[str]
+    wires: tuple[int, ...]  # the processes that deliver to the servers, and to the hospital
 
 
 @contextlib.contextmanager
 def laid(path: NetworkPath) -> Iterator[Ends]:
     """Makes the two namespaces and the link between them, and removes them afterwards."""
-    near, far = f"near{os.getpid()}", f"far{os.getpid()}"
-    with contextlib.ExitStack() as stack:
-        devices = (
-            stack.enter_context(_namespace(near, HOSPITAL_HOST, path)),
-            stack.enter_context(_namespace(far, SERVERS_HOST, path)),
-        )
-        for source, sink in devices, devices[::-1]:
-            wire = multiprocessing.get_context("fork").Process(
-                target=carry, args=(source, sink, path), daemon=True
-            )
-            wire.start()
-            stack.callback(wire.kill)
-        yield Ends(["ip", "netns", "exec", near], ["ip", "netns", "exec", far])
+    with all_laid([path]) as [ends]:
+        yield ends
 
 
 @contextlib.contextmanager
-def _namespace(name: str, host: str, path: NetworkPath) -> Iterator[int]:
-    """Yields the descriptor of the namespace's one device, which has the same name."""
+def all_laid(paths: list[NetworkPath]) -> Iterator[list[Ends]]:
+    """Gives each path a hospital's namespace of its own. The servers' is the same for all."""
+    with contextlib.ExitStack() as stack:
+        far, ends = stack.enter_context(_namespace(f"far{os.getpid()}", paths[0].shrink)), []
+        for number, path in enumerate(paths):
+            mark, host = f"-{number}" if number else "", f"192.0.2.{1 + 2 * number}"
+            near = stack.enter_context(_namespace(f"near{os.getpid()}{mark}", path.shrink))
+            devices = (
+                stack.enter_context(_device(near, near, host, SERVERS_HOST, path)),
+                stack.enter_context(_device(far, far + mark, SERVERS_HOST, host, path)),
+            )
+            wires = []
+            for source, sink in devices, devices[::-1]:
+                wire = multiprocessing.get_context("fork").Process(
+                    target=carry, args=(source, sink, path), daemon=True
+                )
+                wire.start()
+                stack.callback(wire.kill)
+                wires.append(wire.pid or 0)
+            ends.append(Ends([*_WITHIN, near], [*_WITHIN, far], tuple(wires)))
+        yield ends
 
-    def ip(words: str) -> None:
-        subprocess.run(["ip", *words.split()], check=True)
 
-    ip(f"netns add {name}")
+def keep_stalling(process: subprocess.Popen[bytes], wire: int, mean_s: float) -> None:
+    """Stalls one end for half of the time, as a busy host stalls a virtual machine."""
+    chance = random.Random(0)
+    while process.poll() is None:
+        for own, of_the_wire in (signal.SIGSTOP, signal.SIGUSR1), (signal.SIGCONT, signal.SIGUSR2):
+            process.send_signal(own)
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(wire, of_the_wire)
+            time.sleep(chance.expovariate(1 / mean_s))
+
+
+def _ip(words: str) -> None:
+    subprocess.run(["ip", *words.split()], check=True)
+
+
+@contextlib.contextmanager
+def _namespace(name: str, shrink: int) -> Iterator[str]:
+    _ip(f"netns add {name}")
+    try:
+        _ip(f"-n {name} link set lo up")
+        settings = [
+            f"net.ipv4.tcp_wmem=4096 16384 {_SEND_BUFFER_BYTES // shrink}",
+            f"net.ipv4.tcp_rmem=4096 131072 {_RECEIVE_BUFFER_BYTES // shrink}",
+        ]
+        subprocess.run([*_WITHIN, name, "sysctl", "-q", *settings], check=True)
+        yield name
+    finally:
+        _ip(f"netns delete {name}")
+
+
+@contextlib.contextmanager
+def _device(space: str, name: str, host: str, peer: str, path: NetworkPath) -> Iterator[int]:
+    """Yields the descriptor of a namespace's device, behind which the `peer` lies."""
     device = new_device(name, path)
     try:
-        ip(f"link set {name} netns {name}")
-        ip(f"-n {name} link set lo up")
-        ip(f"-n {name} link set {name} mtu {path.packet_bytes} txqueuelen 10000 up")
-        ip(f"-n {name} address add {host}/32 dev {name}")
-        ip(f"-n {name} route add 192.0.2.0/24 dev {name} congctl {path.congestion}")
-        settings = [
-            f"net.ipv4.tcp_wmem=4096 16384 {_SEND_BUFFER_BYTES // path.shrink}",
-            f"net.ipv4.tcp_rmem=4096 131072 {_RECEIVE_BUFFER_BYTES // path.shrink}",
-        ]
-        subprocess.run(["ip", "netns", "exec", name, "sysctl", "-q", *settings], check=True)
+        _ip(f"link set {name} netns {space}")
+        _ip(f"-n {space} link set {name} mtu {path.packet_bytes} txqueuelen 10000 up")
+        _ip(f"-n {space} address add {host}/32 dev {name}")
+        _ip(f"-n {space} route add {peer}/32 dev {name} congctl {path.congestion}")
         yield device
     finally:
         os.close(device)
-        ip(f"netns delete {name}")
 
 
 def new_device(name: str, path: NetworkPath, is_ethernet: bool = False) -> int:

@@ -18,11 +18,12 @@ import struct
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from pathlib import Path
 
 from benchmarks.moving import PAYLOAD_BYTES
-from benchmarks.paths import SERVERS_HOST, NetworkPath, laid
+from benchmarks.paths import SERVERS_HOST, NetworkPath, keep_stalling, laid
 from splitledger.concurrency import every, race
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import Credentials
@@ -116,9 +117,14 @@ def compare(path: NetworkPath, given: argparse.Namespace) -> None:
         program = [sys.executable, "-m", "benchmarks.pools", *sys.argv[1:], "--home", home, "--end"]
         with subprocess.Popen([*ends.servers, *program, "server"]) as server:
             time.sleep(1.5)
-            said = subprocess.run([*ends.hospital, *program, "hospitals"], stdout=subprocess.PIPE)
+            far = subprocess.Popen([*ends.hospital, *program, "hospitals"], stdout=subprocess.PIPE)
+            stalls_ms = given.server_stalls_ms, given.hospital_stalls_ms
+            for end, wire, mean_ms in zip((server, far), ends.wires, stalls_ms, strict=True):
+                if mean_ms:
+                    threading.Thread(target=keep_stalling, args=[end, wire, mean_ms / 1000]).start()
+            said = far.communicate()[0]
             server.kill()
-        print(f"{said.stdout.decode().strip()}; {resent_percent(ends.servers):.2f}% resent")
+        print(f"{said.decode().strip()}; {resent_percent(ends.servers):.2f}% resent")
 
 
 def main() -> None:
@@ -127,6 +133,8 @@ def main() -> None:
     for name, value in usual.items():
         parser.add_argument(f"--{name.replace('_', '-')}", type=type(value), default=value)
     parser.add_argument("--apart-ms", type=float, nargs="+", default=[45.0])
+    for end in "server", "hospital":
+        parser.add_argument(f"--{end}-stalls-ms", type=float, help="on average, half of the time")
     parser.add_argument("--warming-s", type=float, default=3)
     parser.add_argument("--seconds", type=float, default=6)
     parser.add_argument("--home", type=Path, help=argparse.SUPPRESS)

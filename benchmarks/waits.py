@@ -34,7 +34,7 @@ def in_one_line(trace: Path) -> str:
         stages.append(f"{point} {1000 * statistics.mean(took_s):.0f}")
     whole_ms = sorted(1000 * (max(step.values()) - min(step.values())) for step in steps)
     p50, p99 = (whole_ms[len(whole_ms) * share // 100] for share in (50, 99))
-    speed = f"{steps_per_s(steps):.2f} steps/s; p50 {p50:.0f} ms, p99 {p99:.0f} ms"
+    speed = f"{steps_per_s(steps):.3g} steps/s; p50 {p50:.0f} ms, p99 {p99:.0f} ms"
     return f"{speed}; ms until {', '.join(stages)}"
 
 

@@ -3,6 +3,7 @@
  *     wire SOURCE SINK BYTES_A_SECOND DELAY_S QUEUE_S LOST_SHARE
  *
  * SOURCE and SINK are the descriptors of two devices, whose packets begin with a virtio header.
+ * From SIGUSR1 until SIGUSR2 it delivers nothing, as to a machine that is stalled.
  */
 
 #define _GNU_SOURCE
@@ -29,6 +30,10 @@ static struct {
     long size;
 } packets[MOST_PACKETS];
 
+static volatile sig_atomic_t is_held;
+
+static void hold(int signal) { is_held = signal == SIGUSR1; }
+
 static double now_s(void) {
     struct timespec now;
     clock_gettime(CLOCK_MONOTONIC, &now);
@@ -51,9 +56,11 @@ int main(int count, char **words) {
     char *ring = malloc(ring_bytes + PACKET_BYTES), *end = ring;
     prctl(PR_SET_TIMERSLACK, 20000);
     prctl(PR_SET_PDEATHSIG, SIGKILL);
+    signal(SIGUSR1, hold), signal(SIGUSR2, hold);
     srand48(getpid());
     for (;;) {
         double wait_s = first < last ? packets[first % MOST_PACKETS].due_s - now_s() : 1;
+        wait_s = is_held ? 0.001 : wait_s;
         struct timespec wait = {wait_s, (wait_s - (long)wait_s) * 1e9};
         if (wait_s > 0)
             ppoll(&(struct pollfd){source, POLLIN, 0}, 1, &wait, NULL);
@@ -67,7 +74,7 @@ int main(int count, char **words) {
             packets[last++ % MOST_PACKETS].size = size;
             end = end + size < ring + ring_bytes ? end + ((size + 63) & ~63) : ring;
         }
-        for (int n = 0; n < 2 * AT_ONCE && first < last; n++, first++) {
+        for (int n = 0; n < 2 * AT_ONCE && first < last && !is_held; n++, first++) {
             long at = first % MOST_PACKETS;
             if (packets[at].due_s > now_s())
                 break;
