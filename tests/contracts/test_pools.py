@@ -5,11 +5,9 @@ import contextlib
 import gc
 import math
 import random
-import re
 import time
 import weakref
 from collections.abc import AsyncIterator
-from pathlib import Path
 from typing import NamedTuple
 
 import pytest
@@ -19,6 +17,7 @@ from splitledger.config.timing import timing
 from splitledger.protocol.messages import Done, Lane
 from splitledger.protocol.pieces import BLOCK_BYTES
 from splitledger.protocol.ports import Incoming, LinkError, Outgoing
+from splitledger.protocol.speeds import LEAST_CATCH_UP_S
 from splitledger.transport import channel as channels
 from splitledger.transport.link import BYTES_S, FREE_S
 from splitledger.transport.pools import LaneFacts
@@ -26,7 +25,6 @@ from tests.contracts.benches import SERVER, Bench, on_both, on_real
 from tests.simulation.pieces import Piece
 
 DATA = random.Random(0).randbytes((3 << 20) + 5)
-PIECES_H = Path(channels.__file__).with_name("pieces.h")
 
 
 class Pools(NamedTuple):
@@ -213,12 +211,11 @@ async def test_a_payload_that_is_given_up_half_way_costs_no_other(bench: Bench) 
 @on_real
 async def test_a_sender_never_outruns_its_pace(bench: Bench) -> None:
     """A piece leaves when its time begins, so only the byte after a payload waits for all of it."""
-    catch_up_s = float(re.search(r"CATCH_UP_S = ([\d.]+)", PIECES_H.read_text())[1])
     async with pools(bench) as both:
         both.out._link._look = lambda: None
         both.out._path.cells[BYTES_S], began_s = len(DATA) / 0.5, time.monotonic()
         assert await both.moved(1) == DATA and await both.moved(2, b"1") == b"1"
-        assert time.monotonic() - began_s >= 0.5 - catch_up_s > 0.49
+        assert time.monotonic() - began_s >= 0.5 - LEAST_CATCH_UP_S > 0.49
 
 
 @on_real

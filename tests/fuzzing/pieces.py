@@ -99,7 +99,7 @@ class Case:
 
     def honest(self) -> str:
         """Nothing lands before it is cleared, and whatever neither end gives up arrives whole."""
-        chance, ways = self.chance, [array("d", [0, math.inf]) for _ in range(2)]
+        chance, ways = self.chance, [array("d", [0, math.inf, 0.001, 0]) for _ in range(2)]
         ways[0][1] = chance.choice([math.inf, 1e9, 1e8])
         for turn in itertools.count():
             assert turn < _MOST_TURNS, "the payloads never arrive"

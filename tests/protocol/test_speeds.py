@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from splitledger.protocol.speeds import Look, Speed
+from splitledger.protocol.speeds import LEAST_CATCH_UP_S, Look, Speed
 
 LINK_BYTES_S = 125e6
 
@@ -14,6 +14,8 @@ class Path:
 
     def __init__(self, queue_s: float = 0.02, lost_share: float = 0.0, noise: float = 0.0) -> None:
         self.bytes_s, self.most_bytes_s = LINK_BYTES_S, 2 * LINK_BYTES_S
+        self.late_share = self.jitter_s = 0.0  # as on a host that stalls the sender
+        self.knows_of_lateness = True
         self._most_s, self._lost_share, self._noise = queue_s, lost_share, noise
         self.speed, self._chance = Speed(), random.Random(0)
         self._at_s = self._queued = self._late = 0.0
@@ -23,16 +25,16 @@ class Path:
         until_s, carried, dropped = self._at_s + for_s, 0.0, 0.0
         while self._at_s < until_s:
             self._at_s += (span_s := self.speed.look_s)
-            self._queued += min(self.speed.pace_bytes_s, self.most_bytes_s) * span_s
+            late_s = self.late_share * span_s
+            self._queued += min(self.speed.pace_bytes_s, self.most_bytes_s) * (span_s - late_s)
             self._queued -= (sent := min(self._queued, self.bytes_s * span_s))
             self._queued -= (over := max(0.0, self._queued - self._most_s * self.bytes_s))
             carried, dropped, late = carried + sent, dropped + over, self._late
             self._late = sent * self._noise * self._chance.random()  # acknowledged at the next look
             queue_s = self._queued / self.bytes_s + 0.02 * self._noise * self._chance.random()
             lost = over + sent * self._lost_share
-            self.speed.note(
-                self._at_s, Look(int(sent + late - self._late), int(lost), queue_s, 0.02)
-            )
+            look = Look(int(sent + late - self._late), int(lost), queue_s + self.jitter_s, 0.02)
+            self.speed.note(self._at_s, look._replace(late_s=late_s * self.knows_of_lateness))
         return carried / (self.bytes_s * for_s), dropped / carried
 
 
@@ -64,3 +66,26 @@ def test_a_busy_processor_or_small_windows_do_not_lower_the_pace() -> None:
     path.run(60)
     path.most_bytes_s = 2 * LINK_BYTES_S
     assert path.run(0.2)[0] > 0.9
+
+
+def test_a_sender_that_wakes_late_beside_jitter_keeps_its_speed() -> None:
+    path = Path()
+    path.run(5)
+    path.late_share, path.jitter_s = 0.5, 0.01
+    path.run(60)
+    assert path.speed.bytes_s > 0.9 * LINK_BYTES_S and path.speed.catch_up_s > 0.01
+
+
+def test_a_rate_that_falls_along_with_the_pace_does_not_drag_it_down() -> None:
+    path = Path()
+    path.run(5)
+    path.late_share, path.jitter_s, path.knows_of_lateness = 0.3, 0.01, False
+    assert path.run(120)[0] > 0.6
+
+
+def test_no_sender_catches_up_into_a_short_queue() -> None:
+    path = Path(queue_s=0.002)
+    path.late_share = 0.2
+    for _ in range(100):
+        path.run(0.1)
+        assert path.speed.catch_up_s == LEAST_CATCH_UP_S

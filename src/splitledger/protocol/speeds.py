@@ -11,7 +11,10 @@ every small message wait behind. So pieces are *paced*, and the pace follows wha
   noticed. While the rate keeps up, the gain doubles. Each probe that fails halves the next one,
   and doubles the rest before it. So a speed that was found in another sender's queue does not last.
 - The speed falls only if the path stays full in rests, and only to the best rates of those. So it
-  cannot sink below what really arrives.
+  cannot sink below what really arrives. If the rate then falls along with the pace, and nothing is
+  lost, the path was not to blame. The speed then returns, and only losses lower it for a while.
+- A sender that wakes late, as on a busy host, *catches up* by as much as the path has lately
+  queued without overflowing. Time that it loses all the same never counts against the path.
 - Large windows need seconds to recover if a short queue overflows. So each such overflow lowers the
   pace by a *margin*, for a while.
 
@@ -29,6 +32,8 @@ RESTING_GAIN = 0.97
 SHORTEST_REST, LONGEST_REST = 2, 32  # rounds
 QUEUE_S = 0.006  # beyond the shortest round trip. A shorter queue shows itself by its losses.
 LOST_SHARE = 0.005
+LEAST_CATCH_UP_S, _MOST_CATCH_UP_S = 0.0007, 0.03
+_LEAST_PUNCTUAL = 0.1
 _BURST_SHARE = 0.04  # of a round's bytes. So many are lost only to a queue.
 _MARGIN_STEP, _LEAST_MARGIN, _MENDS = 0.04, 0.8, 100  # rounds, in which one step is taken back
 _LARGE_WINDOWS_BYTES = 2 << 20
@@ -36,6 +41,7 @@ _WINDOWS_GAIN = 1.25  # as they have grown since the last look
 _TELLING_GAIN = 1.2  # a rate that keeps up with this is no error in timing
 _BURST_BYTES = 16 << 20  # after about so much, a sender pauses by itself
 _LATELY = 8  # rounds
+_SOON, _DOUBTING = 4 * _LATELY, 16 * _LATELY  # likewise
 _NEARLY = 0.85  # of the speed: a queue beside a lower rate is none of this sender's making
 _SHORT = 0.97  # of the pace: if less than this arrives in rests, the path has become slower
 _ROUND_LOOKS = 5  # of which none falls on the start or the end of a payload
@@ -51,6 +57,7 @@ class Look(NamedTuple):
     queue_s: float
     round_trip_s: float
     windows_bytes_s: float = math.inf  # that their windows allow
+    late_s: float = 0.0  # of its pace, which the sender has lost by its own fault
 
 
 class _Round(NamedTuple):
@@ -64,10 +71,15 @@ class Speed:
         self.bytes_s = 0.0  # until a round has ended
         self.full_s = -math.inf  # when it was last found full
         self.margin = 1.0
+        self.catch_up_s, self._borne_s = LEAST_CATCH_UP_S, _MOST_CATCH_UP_S
         self._windows_bytes_s = math.inf
         self._gain, self._resting, self._next_rest = LEAST_GAIN, 0, SHORTEST_REST
         self._rates = collections.deque[float](maxlen=_LATELY)
         self._rested = collections.deque[_Round](maxlen=_LATELY)
+        self._late_s = self._busy_s = 0.0  # since the last round
+        self._late_shares = collections.deque([0.0], maxlen=_LATELY)
+        self._fell_from = 0.0, -math.inf  # a speed, and the round in which a queue alone lowered it
+        self._rounds = self._doubts_until = 0  # that a queue is of its own making
         self._round: list[tuple[float, Look, bool]] = []
         self._looked_s = self._counts_from_s = -math.inf
         self._was_arriving = False
@@ -80,6 +92,11 @@ class Speed:
         return self.bytes_s * self.margin * (RESTING_GAIN if self._resting else self._gain)
 
     @property
+    def _punctual(self) -> float:
+        """The share of its pace that the sender has lately kept."""
+        return max(1 - statistics.median_high(self._late_shares), _LEAST_PUNCTUAL)
+
+    @property
     def look_s(self) -> float:
         """How far apart its looks should be."""
         look_s = _LOOK_BYTES / self.pace_bytes_s if self.bytes_s else 0.0
@@ -90,6 +107,8 @@ class Speed:
         self._windows_bytes_s = look.windows_bytes_s or math.inf
         since_s, self._looked_s = self._looked_s, at_s
         was_arriving, self._was_arriving = self._was_arriving, look.arrived_bytes > 0
+        self._late_s += look.late_s  # which shows a round trip later, and so is of no one round
+        self._busy_s += at_s - since_s if was_arriving else look.late_s
         last, self._last = self._last, None
         if last and look.arrived_bytes:
             self._round.append(last)
@@ -112,7 +131,13 @@ class Speed:
         has_queue = min(look.queue_s for look in looks[len(looks) // 2 :]) > QUEUE_S
         is_full = (is_lossy or has_queue) and statistics.median(limits) > 0
         ended = _Round(arrived_bytes / sum(spans_s), is_full, is_lossy)
-        has_kept_up = ended.bytes_s > max(self.bytes_s, (self.bytes_s + self.pace_bytes_s) / 2)
+        self._late_shares.append(self._late_s / self._busy_s)
+        self._late_s, self._busy_s, self._rounds = 0.0, 0.0, self._rounds + 1
+        was_bold = self.pace_bytes_s > _TELLING_GAIN * self.bytes_s
+        due_bytes_s = max(self.bytes_s, (self.bytes_s + self.pace_bytes_s) / 2)
+        has_room = self._windows_bytes_s > self.pace_bytes_s and self.catch_up_s > LEAST_CATCH_UP_S
+        is_excused = has_room and not is_lossy
+        has_kept_up = ended.bytes_s > due_bytes_s * (self._punctual if is_excused else 1)
         # One round alone may seem quick, if acknowledgements were held up before it.
         if not (is_full and self._resting):
             self._rates.append(ended.bytes_s)
@@ -131,22 +156,45 @@ class Speed:
             self._gain = min(max(1 + risked_s / unnoticed_s, LEAST_GAIN), MOST_GAIN)
         if is_full:
             self.full_s = at_s
-        is_short = max(look.queue_s for look in looks) < QUEUE_S
+        queue_s = max(look.queue_s for look in looks)
+        self._note_queue(queue_s, lost_share > _BURST_SHARE / 2 and not was_bold)
+        is_short = queue_s < QUEUE_S
         is_costly = (
             is_full and is_short and self.bytes_s * looks[-1].round_trip_s > _LARGE_WINDOWS_BYTES
         )
         change = _MARGIN_STEP * (-1 if is_costly and lost_share > _BURST_SHARE else 1 / _MENDS)
         self.margin = min(max(self.margin + change, _LEAST_MARGIN), 1.0)
 
+    def _note_queue(self, queue_s: float, has_overflowed: bool) -> None:
+        """TCP's times are smoothed, so they show about half of a stall or a burst."""
+        if has_overflowed and self.catch_up_s > LEAST_CATCH_UP_S:
+            self._borne_s = self.catch_up_s / 2
+        self._borne_s = min(self._borne_s + _MOST_CATCH_UP_S / _MENDS / 2, _MOST_CATCH_UP_S)
+        shown_s = max(2 * queue_s * (queue_s > QUEUE_S), self.catch_up_s * (1 - 1 / _LATELY))
+        self.catch_up_s = max(min(shown_s, self._borne_s), LEAST_CATCH_UP_S)
+
     def _rest(self, ended: _Round) -> None:
         self._rested.append(ended)
         self._resting -= 1
         rates, fulls, losses = zip(*self._rested, strict=True)
         # A pace that is too high costs little unless it loses packets.
-        good_bytes_s = sorted(rates)[len(rates) * (2 if all(losses) else 3) // 4]
+        good_bytes_s = sorted(rates)[len(rates) * (2 if all(losses) else 3) // 4] / self._punctual
         is_slower = good_bytes_s < _SHORT * RESTING_GAIN * self.margin * self.bytes_s
         if is_slower and 2 * sum(fulls) > len(fulls) == _LATELY:
+            if not any(losses):
+                good_bytes_s = self._unless_doubted(good_bytes_s)
             self.bytes_s, self.margin, self._next_rest = good_bytes_s, 1.0, SHORTEST_REST
             self._resting = min(self._resting, _LATELY)
             self._rates.clear()
             self._rested.clear()
+
+    def _unless_doubted(self, lower_bytes_s: float) -> float:
+        """Returns the speed after slow rests with a queue, which may be only jitter."""
+        former_bytes_s, fell_in = self._fell_from
+        if self._rounds < self._doubts_until:
+            return self.bytes_s
+        if self._rounds < fell_in + _SOON:
+            self._doubts_until = self._rounds + _DOUBTING
+            return max(former_bytes_s, self.bytes_s)
+        self._fell_from = self.bytes_s, self._rounds
+        return lower_bytes_s

@@ -19,10 +19,12 @@ from array import array
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from splitledger.protocol.speeds import RESTING_GAIN, Look, Speed
+from splitledger.protocol.speeds import LEAST_CATCH_UP_S, RESTING_GAIN, Look, Speed
 from splitledger.transport.tuning import Tuning
 
-FREE_S, BYTES_S = range(2)  # the cells of a path or a link
+# The cells of a path: when it is next free, its pace, how much lateness its sender may make up for,
+# and how much time that has lost in all. A link has the first two.
+FREE_S, BYTES_S, CATCH_UP_S, LATE_S = range(4)
 SENT, READY, LEAD_S = range(3)  # of a sender
 _MOST_LEAD_S = 0.001  # by which the first sender may book ahead
 _THIN = 0.5  # of the fastest path: a slower one cannot make up for lost time, and so goes first
@@ -33,8 +35,16 @@ _KNOWN_S = 10.0  # for which the link's speed counts, after it was last found fu
 @dataclass(eq=False)
 class Path:
     speed: Speed = field(default_factory=Speed)
-    cells: "array[float]" = field(default_factory=lambda: array("d", [0.0, math.inf]))
+    cells: "array[float]" = field(
+        default_factory=lambda: array("d", [0.0, math.inf, LEAST_CATCH_UP_S, 0.0])
+    )
     lanes: list[Tuning] = field(default_factory=list)
+    late_s: float = 0.0  # at the last look
+
+    def look(self) -> Look:
+        before_s, self.late_s = self.late_s, self.cells[LATE_S]
+        counted = _together([lane.look() for lane in self.lanes])
+        return counted._replace(late_s=self.late_s - before_s)
 
 
 @dataclass(eq=False)
@@ -68,6 +78,8 @@ class Link:
 
     @contextlib.contextmanager
     def sending(self, path: Path, rank: float) -> Iterator[Sender]:
+        if not any(each.path is path for each in self._senders):  # so it was idle, and not late
+            path.cells[FREE_S] = max(path.cells[FREE_S], time.monotonic())
         self._senders.append(sender := Sender(path, (rank, next(self._numbers))))
         self._give_places()
         if path.lanes:
@@ -91,7 +103,7 @@ class Link:
     def _look(self) -> None:
         at_s, fastest_bytes_s = time.monotonic(), self._fastest_bytes_s
         span_s, self._looked_s = at_s - self._looked_s, at_s
-        looks = {path: _together([lane.look() for lane in path.lanes]) for path in self._busy}
+        looks = {path: path.look() for path in self._busy}
         total = _together([*looks.values()])
         least, most = (times * fastest_bytes_s * span_s for times in _ALIKE)
         are_several = sum(look.arrived_bytes > 0 for look in looks.values()) > 1
@@ -100,6 +112,7 @@ class Link:
         for path, look in looks.items():
             path.speed.note(at_s, look, not may_be_to_blame or total.arrived_bytes < least)
             path.cells[BYTES_S] = path.speed.pace_bytes_s
+            path.cells[CATCH_UP_S] = path.speed.catch_up_s
             for lane in path.lanes:
                 lane.spare_it_the_pause(path.speed.bytes_s / len(path.lanes))
             is_sending = any(each.path is path for each in self._senders)
@@ -122,4 +135,5 @@ def _together(looks: list[Look]) -> Look:
         min((look.queue_s for look in used), default=0.0),
         max((look.round_trip_s for look in used), default=0.0),
         sum(look.windows_bytes_s for look in looks),
+        max((look.late_s for look in looks), default=0.0),
     )

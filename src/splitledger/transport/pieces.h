@@ -13,12 +13,11 @@ enum {
     SHIFT_BYTES = 1 << 10, /* as in channel.py */
 };
 enum { MISSING, BEGUN, COME };   /* the marks of a payload's blocks */
-enum { FREE_S, BYTES_S };        /* the cells of a path or a link: when it is next free, and its pace */
+enum { FREE_S, BYTES_S, CATCH_UP_S, LATE_S }; /* the cells of a path or a link: see link.py */
 enum { SENT, READY, LEAD_S };    /* the cells of a payload that leaves. READY is -1 once it is given up. */
 enum { HELD = 0, DROPPED = -1 }; /* in place of a payload's serial number */
 
 static const double BURST_S = 0.0005;   /* of the path's time, which one piece takes */
-static const double CATCH_UP_S = 0.0007; /* that a sender may make up for, if it has woken late */
 static const double LEAVES_S = 0.004;   /* within which a lane that the kernel paces sends its piece */
 static const double FIRST_NAP_S = 0.00025, LONGEST_NAP_S = 0.002; /* while no lane is free */
 
@@ -161,14 +160,23 @@ static void scatter_pieces(Turn *turn, Py_buffer *path, Py_buffer *link) {
         }
         if (!payload && (turn->has_rung || !(turn->payload_count || has_backlog)))
             return;
+        if (!payload) {
+            wait_for(turn, has_backlog ? LONGEST_NAP_S : INFINITY);
+            book(path, now_s(), 0); /* time in which it had nothing to send is not made up for */
+            continue;
+        }
+        double its_turn_s = cell(link, FREE_S) - cell(&payload->more, LEAD_S);
+        double due_s = fmax(cell(path, FREE_S), its_turn_s), catch_up_s = cell(path, CATCH_UP_S);
+        if (due_s > at_s) {
+            wait_for(turn, due_s - at_s);
+            continue;
+        }
         Room room;
-        double wait_s = has_backlog ? LONGEST_NAP_S : INFINITY;
-        if (payload)
-            wait_s = fmax(cell(path, FREE_S), cell(link, FREE_S) - cell(&payload->more, LEAD_S)) - at_s;
-        Session *lane = wait_s > 0 ? NULL : choose_lane(turn, &room);
+        Session *lane = choose_lane(turn, &room);
         if (!lane) {
-            wait_for(turn, wait_s > 0 ? wait_s : nap_s);
-            nap_s = wait_s > 0 ? nap_s : fmin(2 * nap_s, LONGEST_NAP_S);
+            wait_for(turn, nap_s);
+            nap_s = fmin(2 * nap_s, LONGEST_NAP_S);
+            book(path, now_s() - catch_up_s, 0); /* as it is the path that holds it back */
             continue;
         }
         double bytes_s = fmin(cell(path, BYTES_S), cell(link, BYTES_S));
@@ -177,8 +185,10 @@ static void scatter_pieces(Turn *turn, Py_buffer *path, Py_buffer *link) {
         size_t end = least(ready_end(payload), start + blocks * BLOCK_BYTES);
         if (end <= start) /* it has just been given up */
             return;
-        book(path, at_s - CATCH_UP_S, (end - start) / cell(path, BYTES_S));
-        book(link, at_s, (end - start) / cell(link, BYTES_S));
+        double from_s = fmax(due_s, at_s - catch_up_s);
+        ((double *)path->buf)[LATE_S] += (end == ready_end(payload) ? at_s : from_s) - due_s;
+        book(path, fmax(its_turn_s - BURST_S, at_s - catch_up_s), (end - start) / cell(path, BYTES_S));
+        book(link, from_s, (end - start) / cell(link, BYTES_S));
         fails(turn, lane, write_piece(lane, payload, start, end));
         release_if_empty(&lane->outgoing);
         ((double *)payload->more.buf)[SENT] = end;
