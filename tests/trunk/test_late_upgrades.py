@@ -11,6 +11,7 @@ from splitledger.protocol import entries, state
 from splitledger.protocol.entries import Admit, Entry, Mark, Pause, Resume, encode
 from splitledger.protocol.ports import DamagedError, OtherReleaseError
 from splitledger.protocol.release import WIRE
+from splitledger.trunk.log import archive
 from splitledger.trunk.log.archive import Archive
 from tests.protocol.scripts import A, close, save, step
 from tests.trunk.lone import OPENING, T1, T2, T3, T4, TERMS, Lone, alone, encoded
@@ -32,7 +33,7 @@ async def written_by(server: Lone, wire: int | None, skipping: type[Entry], log=
     with mock.patch.object(state, "decode_entry", decode):
         await write(server.archive, log)
     checkpoint = msgspec.msgpack.decode(server.records.read("checkpoint", 0))
-    checkpoint.pop("wire", None)
+    del checkpoint["wire"], checkpoint["has_skipped"]  # as release 0.4.0 wrote it
     checkpoint |= {} if wire is None else {"wire": wire}
     await server.records.write([("checkpoint", 0, encode(checkpoint))])
 
@@ -50,6 +51,21 @@ async def test_a_checkpoint_of_an_earlier_release_is_made_again(
     assert server.disk.records.visible == sound.disk.records.visible
     with mock.patch.object(Archive, "extend", side_effect=AssertionError):
         assert server.reopened().state == sound.state
+
+
+@pytest.mark.parametrize("has_skipped", [False, True])
+@alone
+async def test_the_next_release_reads_the_log_again_only_if_this_one_has_skipped_an_entry(
+    server: Lone, has_skipped: bool
+) -> None:
+    await write(server.archive, [*LOG, b"", *[UNKNOWN] * has_skipped])
+    await write(reopened := server.reopened(), encoded(Mark(1)))  # which must not forget that
+    with (
+        mock.patch.object(archive, "WIRE", WIRE + 1),
+        mock.patch.object(Archive, "extend", autospec=True, side_effect=Archive.extend) as extend,
+    ):
+        assert server.reopened().state == reopened.state
+    assert extend.call_count == reopened.state.position * has_skipped
 
 
 @alone

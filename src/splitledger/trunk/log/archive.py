@@ -12,7 +12,8 @@ The state begins from this server's own job file. So the run's terms are compare
 that holds them is read, and a checkpoint names the job from which it began.
 
 A checkpoint also names the wire of the release that wrote it. An earlier release may have skipped
-entries that it did not know, so after an upgrade the state is made again from the whole log.
+entries that it did not know. Unless its checkpoint says that it has skipped none, the state is made
+again from the whole log after an upgrade.
 """
 
 import asyncio
@@ -73,6 +74,7 @@ class Checkpoint(msgspec.Struct):
     job: str = ""  # the identity of the one from which the state began
     facts_hash: bytes = b""
     wire: int = 0  # which release 0.4.0 and earlier ones did not record
+    has_skipped: bool = True  # an entry that it could not decode. Those releases did not say.
 
 
 class LogView(Protocol):
@@ -109,9 +111,12 @@ class Archive:
         self.last_write_s = 0.0  # how long it took
         self._job, self._require_terms = job.identity(), require_terms
         initial = State.initial(job, run)
-        first = Checkpoint(initial, dict.fromkeys(initial.accounts, 0), wire=WIRE)
+        first = Checkpoint(
+            initial, dict.fromkeys(initial.accounts, 0), wire=WIRE, has_skipped=False
+        )
         checkpoint = self._last_checkpoint(first)
-        start = checkpoint if checkpoint.wire == WIRE else first
+        start = first if checkpoint.wire < WIRE and checkpoint.has_skipped else checkpoint
+        self._has_skipped = start.has_skipped
         self.state, self.feed_lengths = start.state, start.feed_lengths
         self.facts_hash = start.facts_hash  # a hash chain of all facts so far
         self._facts_hashes = collections.deque([self.facts_hash], _FACTS_HASHES)  # by position
@@ -171,8 +176,10 @@ class Archive:
         for entry in new:
             if not state.terms and isinstance(terms := decode_entry(entry), Begin):
                 self._require_terms(terms)
-            for fact in state.read(entry):
+            for fact in (facts := state.read(entry)):
                 self._index(fact)
+            if entry and not facts and decode_entry(entry) is None:
+                self._has_skipped = True
             self._facts_hashes.append(self.facts_hash)
             self._recent["log", state.position] = encode(Logged(state.chain_hash, entry))
         self._read.notify()
@@ -222,7 +229,7 @@ class Archive:
         keys = list(self._recent)
         new = (key for key in keys if key[0] != "log" or key[1] > self.durable)
         kept = self.state, self.feed_lengths, self.generation, self._job, self.facts_hash
-        checkpoint = encode(Checkpoint(*kept, WIRE))
+        checkpoint = encode(Checkpoint(*kept, WIRE, self._has_skipped))
         await self._write(
             [*((*key, self._recent[key]) for key in new), ("checkpoint", 0, checkpoint)]
         )
