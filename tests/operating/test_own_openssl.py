@@ -59,6 +59,11 @@ def test_an_update_replaces_the_copy_that_python_loads(environment: Path, copy: 
     assert second.parent.stat().st_mode == environment.stat().st_mode
 
 
+def test_an_environment_that_is_moved_keeps_its_copy(environment: Path, copy: OwnCopy) -> None:
+    (found,) = loaded_from(moved := environment.rename(environment.with_name("moved")))
+    assert found.is_relative_to(moved)
+
+
 def test_a_copy_that_does_not_work_is_not_taken(
     environment: Path, copy: OwnCopy, monkeypatch: pytest.MonkeyPatch
 ) -> None:

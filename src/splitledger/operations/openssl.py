@@ -88,13 +88,16 @@ class OwnCopy:
             shutil.copymode(self._folder, prefix)  # as nodes may run as another user
             _fetch(prefix)
             (prefix / "ssl").symlink_to(system.settings)  # so the host's policy stays in force
-            own = _try(library := str(prefix / "lib" / _LIBRARY))
+            own = _try(str(library := prefix / "lib" / _LIBRARY))
             if own.ciphers != system.ciphers:
                 raise UnavailableError("it would not keep to the ciphers that this machine allows")
         except BaseException:
             shutil.rmtree(prefix)
             raise
-        write_whole(self._loader, f"import ctypes; ctypes.CDLL({library!a})\n".encode())
+        # An image's environment is copied elsewhere to be a later release: see deploy/README.md.
+        within = f"/{library.relative_to(self._folder.parent)}"
+        loading = f"import ctypes, sys; ctypes.CDLL(sys.prefix + {within!a})\n"
+        write_whole(self._loader, loading.encode())
         self._remove_all_but(prefix)
         return (
             f"splitledger uses conda-forge's {own.version}, as the system's is slower. The "
