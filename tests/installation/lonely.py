@@ -250,7 +250,7 @@ def played(story: Callable[[], Coroutine[Any, Any, None]]) -> None:
 def ready(**more: object) -> mock.Mock:
     """The status of a server's own process."""
     usual = {"ready": True, "closed": False, "finished": False, "stopped": False, "most_jobs": 9}
-    usual |= {"paused": False, "cancelled": False, "limits": {}}
+    usual |= {"paused": False, "cancelled": False, "limits": {}, "releases": {}}
     status = mock.Mock(durable=0, position=0, saved=0, retired=[], snapshots=[], waiting={})
     status.configure_mock(**usual | more)
     status.generation.number, status.saved_by_hospital = 0, {}

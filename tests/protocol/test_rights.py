@@ -2,7 +2,7 @@
 
 import pytest
 
-from splitledger.protocol.entries import Add, Drain, Mark, Order, Retire, Stop, StopWaiting
+from splitledger.protocol.entries import Add, Drain, Mark, Order, Pause, Retire, Stop, StopWaiting
 from splitledger.protocol.messages import Fetch, Message, Probe, Store
 from splitledger.protocol.rights import may_open, may_propose
 from splitledger.protocol.steps import Blob
@@ -42,10 +42,10 @@ def test_who_may_give_an_order(order: Order, callers: list[str]) -> None:
     assert [name for name in CALLERS if may_propose(name, order)] == callers
 
 
-def test_a_servers_own_serve_may_change_the_servers_and_nothing_more() -> None:
-    orders = Retire("trunk-1"), Add("trunk-2", "host:1"), Drain("trunk-1", 0), Mark(0)
+def test_a_servers_own_serve_may_change_the_servers_and_take_a_snapshot_and_no_more() -> None:
+    orders = Retire("trunk-1"), Add("trunk-2", "host:1"), Mark(0), Drain("trunk-1", 0), Pause(0)
     allowed = [may_propose("trunk-0", order, is_own_serve=True) for order in orders]
-    assert allowed == [True, True, False, False]
+    assert allowed == [True, True, True, False, False]
 
 
 def test_a_servers_own_serve_may_end_the_wait_for_scores() -> None:

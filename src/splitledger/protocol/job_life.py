@@ -13,6 +13,9 @@ sites that still have work do. That destroys nothing.
 
 A job *gives way* if only absent or resting sites could advance it and another job is ready, if it
 lacks memory beside the other open jobs, or if it keeps the ledger from being trimmed.
+
+A hospital that has not been upgraded may stay away for weeks. Once only such hospitals have steps
+left, the job takes a snapshot, from which the others can make their models.
 """
 
 import dataclasses
@@ -24,7 +27,7 @@ from msgspec.structs import replace
 
 from splitledger.config.timing import AWAY_S, QUEUE_HOLD_S, SCORING_S, STOPPING_S, STUCK_S
 from splitledger.protocol.alliance import Alliance
-from splitledger.protocol.entries import Add, Admit, Order, Retire, Stop, StopWaiting
+from splitledger.protocol.entries import TRUNK, Add, Admit, Mark, Order, Retire, Stop, StopWaiting
 from splitledger.protocol.limits import rests_of
 from splitledger.protocol.messages import Status
 from splitledger.protocol.notices import MOST_WORDS, Close, Finished, Grown, Retirements, Statement
@@ -181,7 +184,19 @@ class _Case:
             orders.append(Stop())
         if status.finished and status.may_change_best and not self._yet_to_judge(status):
             orders.append(StopWaiting())
+        if self._is_left_to_the_late(status) and self._has_held("late", STUCK_S):
+            is_marked = status.snapshots and status.snapshots[-1].steps == status.saved
+            orders += [] if is_marked or not status.may_mark else [Mark(len(status.snapshots))]
         return orders
+
+    def _is_left_to_the_late(self, status: Status) -> bool:
+        """Says whether every site that has steps left calls on another wire."""
+        seen = status.releases.items()
+        late = {site for site, its in seen if not its.shares_wire and its.age_s < AWAY_S}
+        is_so = bool(late and status.steps_left) and late.issuperset(self._awaited())
+        if self._has_advanced or not is_so:
+            self.since_s.pop("late", None)
+        return is_so
 
     def news(self) -> list[Statement]:
         job, news = self._job, list[Statement]()
@@ -373,6 +388,10 @@ class _Case:
         if not self._has_held("stalled", patience_s):
             return []
         needed = self._yet_to_judge(status) if status.finished else self._awaited()
+        if self._is_left_to_the_late(status) and status.snapshots:  # a closed job takes no parts
+            if TRUNK in (owing := status.snapshots[-1].awaited):
+                return []
+            needed = [*dict.fromkeys([*needed, *owing])]
         needed, resting = needed or self._resting_scorers, rests_of(status.limits, status.limits)
         # A job that retires its absent sites ends by itself, but only if it keeps its turn.
         retiring_s = 2 * (job.job.retire_after_s or 0) if resting.keys().isdisjoint(needed) else 0

@@ -7,6 +7,7 @@ from splitledger.protocol.entries import (
     Evaluation,
     Join,
     Limited,
+    Mark,
     NoScore,
     Order,
     Part,
@@ -89,7 +90,7 @@ def may_propose(
             return name == entry.party
         case SaveGroup() | SealGroup():  # which it could also write to the ledger
             return role_of(name) == "trunk"
-        case Retire() | Add() | Admit() | StopWaiting() if is_own_serve:
+        case Retire() | Add() | Admit() | StopWaiting() | Mark() if is_own_serve:
             return True
         case Retire() if role_of(name) == "trunk":  # a site that has declined the job
             return role_of(entry.node) == "hospital"

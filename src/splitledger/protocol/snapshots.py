@@ -46,6 +46,10 @@ class Snapshot(msgspec.Struct, omit_defaults=True):
     def complete(self) -> bool:
         return not self.awaited
 
+    def has_all_for(self, party: str) -> bool:
+        """Says whether that party's model can be made. It needs no other hospital's part."""
+        return {TRUNK, party} <= self.parts.keys()
+
     @property
     def parties(self) -> set[str]:
         return {*self.parts, *self.awaited}

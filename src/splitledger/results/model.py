@@ -174,7 +174,7 @@ async def open_model(
                 raise
             terms, chosen = noted
         else:
-            chosen = choose(snapshots, number)
+            chosen = choose(snapshots, number, config.name)
         if terms:
             require_usable(terms, job)
         own = _as_remade(config, secret, chosen)

@@ -69,7 +69,7 @@ def open_one_model(
     require_usable(log.state.terms, job)  # which shows that this machine builds the same bottom
     origin = {"run": operator.run, "snapshot": chosen.number}
     known = {**at_hand, **chosen.snapshot.inputs}
-    inputs = [known.get(name) for name in chosen.snapshot.parts.keys() - {TRUNK}]
+    inputs = [known.get(name) for name in chosen.snapshot.parties - {TRUNK}]
     model = one_model(job, part, origin, inputs)
     warn_of_hidden_gaps(job, [f for f in model.findings if f not in model.untrained.findings])
     return model, part, chosen

@@ -16,6 +16,7 @@ from splitledger.config.names import in_order
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.errors import BadInputError
 from splitledger.learning import own_statistics
+from splitledger.protocol.entries import TRUNK
 from splitledger.results.trunks import Chosen, choose_in
 from splitledger.storage.files import exclusive
 
@@ -62,12 +63,12 @@ def has_stopped(folder: RunFolder) -> bool:
 
 @contextlib.contextmanager
 def snapshot_at_servers(
-    operator: NodeConfig, number: int | None
+    operator: NodeConfig, number: int | None, party: str = TRUNK
 ) -> Iterator[tuple[TrunkServers, Log, Chosen]]:
     """Reads the log from the servers, and chooses a snapshot whose parts they can be asked for."""
     with TrunkServers(operator) as servers:
         log = servers.read_log(Findings())
-        yield servers, log, choose_in(log, number)
+        yield servers, log, choose_in(log, number, party)
 
 
 def fetch_trunk_part(
@@ -77,7 +78,7 @@ def fetch_trunk_part(
 
     Beside it are the running statistics of the hospital that it is for, and no other's.
     """
-    with snapshot_at_servers(operator, number) as (servers, _, chosen):
+    with snapshot_at_servers(operator, number, hospital or TRUNK) as (servers, _, chosen):
         if hospital and hospital not in chosen.snapshot.parts:
             raise BadInputError(
                 f"Snapshot {chosen.number} does not include {hospital}. Check `--hospital`, or "

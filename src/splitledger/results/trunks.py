@@ -55,17 +55,21 @@ class Chosen(NamedTuple):
     snapshot: Snapshot
 
 
-def choose_in(log: Log, number: int | None) -> Chosen:
+def choose_in(log: Log, number: int | None, party: str = "") -> Chosen:
     """By default the best epoch, if the run keeps it, or else the last that is complete."""
-    snapshots = log.state.snapshots
-    return choose(
-        snapshots, default_snapshot(snapshots, log.standing) if number is None else number
-    )
+    if number is None:
+        default_snapshot(log.state.snapshots, log.standing)
+    return choose(log.state.snapshots, number, party)
 
 
-def choose(snapshots: list[Snapshot], number: int | None) -> Chosen:
-    """Among those that `read_log` has returned for the same number, and so has no doubt about."""
+def choose(snapshots: list[Snapshot], number: int | None, party: str = "") -> Chosen:
+    """Among those that `read_log` has returned for the same number, and so has no doubt about.
+
+    A `party` may name one that waits only for others, so an absent hospital keeps no model back.
+    """
     complete = [index for index, each in enumerate(snapshots) if each.complete]
+    own = [index for index, each in enumerate(snapshots) if each.has_all_for(party)]
+    usable = complete if number is None else complete + own
     if not snapshots:
         raise FatalError(
             "The run has no snapshot yet. An operator can take one with `splitledger snapshot DIR`."
@@ -74,11 +78,13 @@ def choose(snapshots: list[Snapshot], number: int | None) -> Chosen:
         number = default_snapshot(snapshots, Standing())
     if number >= len(snapshots):
         raise BadInputError(f"`--snapshot` cannot be {number}. Use 0 to {len(snapshots) - 1}.")
-    if number not in complete:
+    if number not in usable:
+        instead = f", or use snapshot {complete[-1]}" if complete else ""
+        if number in own:
+            instead = f", or add `--snapshot {number}`, as only other hospitals' parts are missing"
         raise PendingError(
             f"Snapshot {number} is pending and cannot be loaded: some nodes have not stored their "
-            "parts yet. Let the run "
-            f"continue{f', or use snapshot {complete[-1]}' if complete else ''}."
+            f"parts yet. Let the run continue{instead}."
         )
     snapshots[number].require_every_round(number)
     return Chosen(number, snapshots[number])
@@ -97,7 +103,7 @@ class OverTheWire:
         self.may_change_best = False  # when the log was last read
 
     async def read_log(self, number: int | None = None) -> tuple[Begin | None, list[Snapshot]]:
-        """Returns the furthest list of snapshots, or any in which snapshot `number` is complete.
+        """Returns the furthest list of snapshots, or any that has all of snapshot `number`.
 
         A server may have missed a `retry`, so one alone is believed only for the whole result.
         """
@@ -106,7 +112,7 @@ class OverTheWire:
 
         def has_named(told: Snapshots) -> bool:
             named = [] if number is None else told.snapshots[number : number + 1]
-            return any(each.complete for each in named)
+            return any(each.complete or each.has_all_for(self._hospital) for each in named)
 
         async def ask(server: str) -> Snapshots:
             told = await self._boundary.snapshots(server)
