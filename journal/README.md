@@ -159,6 +159,7 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [Refusing release 0.1](first-release.md), since replaced | recognise its folders wherever one is read | a mark in every folder; reading its log |
 | [Late upgrades](late-upgrades.md) | an entry at which an earlier release stops reading, unless the others' handshakes deny it | stopping at every unknown entry; a signed entry |
 | [Versions](versions.md) | a number each for the wire, the rules and the arithmetic | one release, to the letter |
+| [Switching by order](switching.md) | a signed order that travels across wires, and programs in a folder that a node only reads | a notice in the queue; a path in the kit; a parent that falls back |
 | [Upgrades](upgrades.md) | folders that open as they are, and `rewind` after a restore | a command that converts them |
 | [Deploying](deploying.md) | a drill under podman and systemd-nspawn; a container that waits to be mended | a limit on restarts; hiding the exit status |
 | [Scans](scans.md) | decode first, in processes, and fingerprint the result | threads; a digest of each file |

@@ -32,7 +32,7 @@ Releases up to 0.4.0 skip `Upgraded` too. So this protects the upgrade from 0.5 
 
 A checkpoint of 0.4.0 may descend from one in which 0.3.0 skipped an entry, and nothing in it shows that. A search of the log for the newer kinds would need a list of all that each release
 could not decode, including new values of old fields. So every checkpoint of another wire is discarded. The server reads its own log again, and keeps in memory only the records of its indexes
-that differ from the stored ones.
+that differ from the stored ones. From 0.5 on, [a checkpoint says whether it has skipped anything](switching.md#the-first-start-of-a-server).
 
 The queue's log holds only the notices that counted, so a skipped notice is not on the server's disk at all. The server drops its records from that position on, and reads them again
 from the ledger or the other servers. Our first design did that on any one server's word. A liar could then have made all servers drop a queue that the ledger had trimmed.

@@ -28,7 +28,7 @@ _SAYINGS = re.compile(
     rf"\[(Ask \[N N\] N N N N N N|Recompute N N (True|False) (None|D) (True|False)"
     rf"|Activations N (None|\[{_STEP} N S\]) None"
     rf"|FeatureGradient None|Vote {_STEP} N N D D S"
-    r"|Follow N N D (True|False)|AskRevoked \[N N N\]|AskSnapshots|Failure R"
+    r"|Follow N N D (True|False)|AskRevoked \[N N N\] \[\]|AskSnapshots|Failure R"
     r"|Propose \[SettledPart N H N D (None|D) S D\] \[N D\] False"
     rf"|Propose \[(Refuse {_STEP} R|Part N H N D (None|D)|Waive H N (None|N) N"
     rf"|Join H N D {_STEPS} (None|\[K C P D\]) N (True|False)) S\] \[N D\] (True|False))\]"

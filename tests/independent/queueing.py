@@ -22,7 +22,8 @@ _STOPPING_S = 30.0  # that a cancelled job has for its final snapshot
 _OVER = "finished", "failed"
 # All that a site may say of the queue, in the letters of `conduct.py`. J is a job's run ID.
 _SAYINGS = re.compile(
-    r"\[(AskRevoked \[N N N\]|AskQueue N D (True|False) (True|False)|FetchCode J"
+    r"\[(AskRevoked \[N N N\] \[(\[N N N N\] ?){0,4}\]"
+    r"|AskQueue N D (True|False) (True|False)|FetchCode J"
     r"|SiteNotice \["
     r"(Answer J (approved|declined) D|SiteReport J N N (running|failing|done)"
     r"|Serving J N D \[(D ?)*\] (True|False) D N)\] C P)\]"

@@ -17,6 +17,7 @@ from tests.simulation.queues.lives import Lives
 from tests.simulation.queues.newcomers import Newcomers
 from tests.simulation.queues.story import Story
 from tests.simulation.shape import Role, Shape
+from tests.simulation.switches import Switches
 from tests.simulation.watchdog import Watchdog
 from tests.simulation.world import World
 
@@ -48,6 +49,7 @@ FAULTY_SEEDS = CHECKED_SEEDS[5_000_000:]  # which check every pass, as one serve
 QUEUE_SEEDS = range(500_000_000, 510_000_000)  # which have several jobs: see `queues/`
 LIFE_SEEDS = QUEUE_SEEDS[9_000_000:]  # whose servers open and close those jobs by themselves
 NEWCOMER_SEEDS = QUEUE_SEEDS[8_000_000:9_000_000]  # likewise, and sites join running jobs
+SWITCH_SEEDS = QUEUE_SEEDS[7_000_000:8_000_000]  # which have no jobs, and upgrade by order
 STALL_COST_S = {"hospital": 2.0, "trunk": 5.0}
 RESUME_S = 15.0  # from the end of the last fault to the next saved step
 FINISH_S = 90.0  # and to the end of the job
@@ -147,7 +149,7 @@ def simulate(whole_seed: int, tracing: bool = False) -> Result:
 
 def _simulate_a_queue(seed: int, world: World) -> Result:
     kind = Newcomers if seed in NEWCOMER_SEEDS else Lives if seed in LIFE_SEEDS else Story
-    story = kind(world)
+    story = Switches(world) if seed in SWITCH_SEEDS else kind(world)
     with story.staged():
         told = story.spawn("operator").create_task(story.run())
         world.run(is_over=told.done)

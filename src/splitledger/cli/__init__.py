@@ -91,6 +91,9 @@ def main() -> None:
 
 
 def _run_command() -> None:
+    from splitledger.jobs.switching.programs import leave_to_a_later_release
+
+    leave_to_a_later_release(sys.argv[2:])
     from splitledger.cli.app import app  # here, so that Ctrl-C is caught while it loads
 
     try:

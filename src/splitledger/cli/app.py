@@ -4,7 +4,18 @@ from typing import Annotated
 
 import typer
 
-from splitledger.cli import alliance, audit, change, jobs, nodes, operate, privacy, results, run
+from splitledger.cli import (
+    alliance,
+    audit,
+    change,
+    jobs,
+    nodes,
+    operate,
+    privacy,
+    results,
+    run,
+    upgrading,
+)
 from splitledger.protocol.release import RELEASE
 
 app = typer.Typer(
@@ -14,7 +25,7 @@ app = typer.Typer(
     add_completion=False,
     pretty_exceptions_enable=False,
 )
-for group in (run, audit, privacy, results, alliance, jobs, operate, change, nodes):
+for group in (run, audit, privacy, results, alliance, jobs, upgrading, operate, change, nodes):
     app.add_typer(group.app)
 
 

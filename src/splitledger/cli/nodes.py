@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import gc
 import importlib
 import logging
@@ -145,14 +146,21 @@ async def _run_member(kit: Path, config: NodeConfig) -> None:
     from splitledger.ledger.member.process import run_member
 
     job_file = Path(config.job)
-    if RunFolder(job_file.parent).is_on_one_machine or load_job(job_file).versions != FIRST:
+    if RunFolder(job_file.parent).is_on_one_machine:
         await run_member(config)
+        return
+    from splitledger.jobs.switching.machine import Machine
+    from splitledger.jobs.switching.switcher import keep_ready
+
+    switching = functools.partial(keep_ready, Machine(config.name, node_file_in(kit)))
+    if load_job(job_file).versions != FIRST:
+        await run_member(config, switching)
         return
     from splitledger.jobs import upgrade
     from splitledger.jobs.queue_replica import QueueReplica
 
     upgrade.forget_a_removed_ledger(copy := QueueReplica(node_file_in(kit)))
-    await both(run_member(config), upgrade.at_a_member(copy))
+    await both(run_member(config, switching), upgrade.at_a_member(copy))
 
 
 @app.command(rich_help_panel=_PANEL)

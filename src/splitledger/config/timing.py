@@ -148,6 +148,10 @@ FAILING_APART_S = 30.0  # a job that fails at a node is started there again this
 HEALTHY_AFTER_S = 30.0  # and stops counting as failing after this long, once a step is saved
 FAILED_APART_S = 600.0  # one that has ended is tried again only this often
 
+# The later releases that a site has installed.
+PROGRAMS_EVERY_S = 2.0  # a node looks into their folder
+REHEARSE_EVERY_S = 86_400.0  # and tries one again that has passed, although nothing has changed
+
 # An operator.
 ORDER_PATIENCE_S = 60.0
 MIRRORS_PATIENCE_S = 20.0  # `prune` waits so long for the hospitals to mirror its snapshot

@@ -40,9 +40,11 @@ from splitledger.identity.credentials import (
     write_private,
 )
 from splitledger.identity.succession import SignedGeneration, sign_generation, sign_summons
+from splitledger.identity.switch_order import sign_order
 from splitledger.protocol.generations import Generation
 from splitledger.protocol.messages import Revoked
 from splitledger.protocol.notices import Warranted, warranted
+from splitledger.protocol.release import Release
 
 VALID_DAYS = 825
 _AUTHORITY_DAYS = 7300
@@ -192,6 +194,9 @@ class Authorities:
         key = read_key(self._folder / "core-key.pem")
         summons = sign_summons(sign_generation(generation, key), nonces, key)
         return replace(self.revoked(), summons=summons)
+
+    def order_switch(self, release: Release) -> bytes:
+        return sign_order(release, read_key(self._folder / "core-key.pem"))
 
     def _signed_generation(self, path: Path | None = None) -> SignedGeneration:
         return SignedGeneration(self._folder / "core.pem", path or self.generation_file)

@@ -129,6 +129,10 @@ class Credentials:
         return self.enrolment / "generation"
 
     @property
+    def switch_order(self) -> Path:
+        return self.enrolment / "switch-order"
+
+    @property
     def secret_file(self) -> Path:
         return self.enrolment / "secret"
 

@@ -10,7 +10,8 @@ The lists lie with the credentials, so a node that has lost its disk does not fo
 Under `serve` a node is several processes, which share those files and read them again and again.
 
 The ledger's generation revokes every earlier ledger. It travels and is kept with the lists, but a
-node does not take it from anybody: see `succession.py`.
+node does not take it from anybody: see `succession.py`. The order to switch to a later release also
+travels with them, and only grows as they do.
 """
 
 import asyncio
@@ -36,6 +37,7 @@ from splitledger.identity.credentials import (
     write_private,
 )
 from splitledger.identity.succession import Succession
+from splitledger.identity.switch_order import SwitchOrder
 from splitledger.protocol.generations import Generation
 from splitledger.protocol.messages import AskRevoked, Revoked, SwapRevoked
 from splitledger.protocol.ports import Channel, DeclinedError
@@ -79,6 +81,9 @@ class RevokedList:
         return False
 
 
+_Kept = RevokedList | Succession | SwitchOrder
+
+
 def lists_of(credentials: Credentials) -> tuple[RevokedList, RevokedList]:
     """The core authority's and the edge authority's."""
     return (
@@ -93,10 +98,13 @@ class Revocations:
     def __init__(self, credentials: Credentials, on_news: Callable[[], None]) -> None:
         self.core, self.edge = lists_of(credentials)
         self.succession = Succession(credentials.core_authority, credentials.generation)
+        authority = Certificate.read(credentials.core_authority)
+        self.switch = SwitchOrder(authority, credentials.switch_order)
+        self.switch.read_again()
         self._on_news = on_news
         self._saved, self._heard = Signal(), Signal()
         self._saving = asyncio.Lock()
-        self._unsaved: dict[RevokedList | Succession, int] = {}  # with the failed writes
+        self._unsaved: dict[_Kept, int] = {}  # with the failed writes
         self.told_by: dict[str, float] = {}  # when this process last took each node's lists
         self._nonces: dict[str, bytes] = {}  # of the servers and members that have called
         self.shown: dict[int, Certificate] = {}  # by this process's peers, by serial number
@@ -104,7 +112,8 @@ class Revocations:
 
     @property
     def lists(self) -> Revoked:
-        return Revoked(self.core.content, self.edge.content, self.succession.content)
+        lists = self.core.content, self.edge.content
+        return Revoked(*lists, self.succession.content, switch=self.switch.content)
 
     @property
     def generation(self) -> Generation:
@@ -129,6 +138,8 @@ class Revocations:
                 self._note_news(own)
         if self.succession.hear(lists.generation, lists.summons):
             self._note_news(self.succession)
+        if self.switch.take(lists.switch):
+            self._note_news(self.switch)
         await self._save_and_tell()
 
     async def enter(self, signed: bytes) -> None:
@@ -137,7 +148,7 @@ class Revocations:
             self._note_news(self.succession)
         await self._save_and_tell()
 
-    def _note_news(self, own: RevokedList | Succession) -> None:
+    def _note_news(self, own: _Kept) -> None:
         self._unsaved[own] = 0
         self._heard.notify()
         self._on_news()
@@ -164,6 +175,7 @@ class Revocations:
 
     def read_again(self) -> None:
         """Another process of this node may have had news."""
+        self.switch.read_again()
         for own in self.core, self.edge:
             if own.read_again():
                 self._heard.notify()

@@ -36,19 +36,28 @@ class _Summons(msgspec.Struct, frozen=True):
     nonces: list[bytes]
 
 
-def _sign(value: object, key: ec.EllipticCurvePrivateKey, kind: bytes = b"") -> bytes:
+def sign(value: object, key: ec.EllipticCurvePrivateKey, kind: bytes = b"") -> bytes:
     signed = msgspec.msgpack.encode(value)
     return msgspec.msgpack.encode((signed, key.sign(kind + signed, _ECDSA)))
 
 
+def verified(content: bytes, authority: Certificate, kind: bytes, shape: type[T]) -> T | None:
+    try:
+        signed, signature = msgspec.msgpack.decode(content, type=tuple[bytes, bytes])
+        authority.key.verify(signature, kind + signed, _ECDSA)
+        return msgspec.msgpack.decode(signed, type=shape)
+    except (msgspec.DecodeError, InvalidSignature):
+        return None
+
+
 def sign_generation(generation: Generation, key: ec.EllipticCurvePrivateKey) -> bytes:
-    return _sign(generation, key)
+    return sign(generation, key)
 
 
 def sign_summons(
     signed: bytes, nonces: Collection[bytes], key: ec.EllipticCurvePrivateKey
 ) -> bytes:
-    return _sign(_Summons(signed, sorted(nonces)), key, _SUMMONS)
+    return sign(_Summons(signed, sorted(nonces)), key, _SUMMONS)
 
 
 class SignedGeneration:
@@ -72,16 +81,8 @@ class SignedGeneration:
     def _later_in(self, content: bytes) -> Generation | None:
         if content == self.content:
             return None
-        generation = self._verified(content, self._job, Generation)
+        generation = verified(content, self._authority, self._job, Generation)
         return generation if generation and generation.rank > self.generation.rank else None
-
-    def _verified(self, content: bytes, kind: bytes, shape: type[T]) -> T | None:
-        try:
-            signed, signature = msgspec.msgpack.decode(content, type=tuple[bytes, bytes])
-            self._authority.key.verify(signature, kind + signed, _ECDSA)
-            return msgspec.msgpack.decode(signed, type=shape)
-        except (msgspec.DecodeError, InvalidSignature):
-            return None
 
 
 class Succession(SignedGeneration):
@@ -101,5 +102,6 @@ class Succession(SignedGeneration):
         """Returns whether the summons has brought this process into a later generation."""
         if (later := self._later_in(offer)) and not later.is_ending:
             self._offers[later.number] = offer
-        told = self._verified(summons, _SUMMONS, _Summons) if self.nonce in summons else None
+        is_named = self.nonce in summons
+        told = verified(summons, self._authority, _SUMMONS, _Summons) if is_named else None
         return told is not None and self.nonce in told.nonces and self.take(told.generation)

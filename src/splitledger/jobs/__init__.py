@@ -14,6 +14,7 @@ At every node:
     duties.py           keeping a process for each of the node's duties
     children.py         one process, from its start to its end, also for `run`
     keeping.py          whether the node still holds all of a job that has ended
+    switching/          how it switches to a later release that its site has installed
 
 At a hospital:
     site.py             its `serve`

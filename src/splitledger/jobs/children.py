@@ -9,6 +9,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 from typing import Any
@@ -21,6 +22,7 @@ from splitledger.process import dying_with_us
 
 SPLITLEDGER = sys.executable, "-P", "-m", "splitledger"
 _LOOK_S = 0.05
+_DYING_S = 5.0  # a process that waits for a disk may take any time
 
 
 async def run_command(
@@ -68,6 +70,22 @@ async def _kill_with_its_children(process: subprocess.Popen[bytes]) -> None:
     await status_of(process)
     while any(each.is_running() and not _is_in("ZX", each.pid) for each in family):
         await asyncio.sleep(_LOOK_S)
+
+
+def kill_all_children() -> None:
+    """For a process that is to become another program, as the kernel would leave them running."""
+    family: list[psutil.Process] = []
+    with contextlib.suppress(psutil.Error):
+        family = psutil.Process().children(recursive=True)
+    for member in family:
+        with contextlib.suppress(psutil.Error, OSError):
+            member.kill()
+    until_s = time.monotonic() + _DYING_S
+    while time.monotonic() < until_s and not all(_is_in("ZX", each.pid) for each in family):
+        time.sleep(_LOOK_S)
+    with contextlib.suppress(ChildProcessError):  # the next program would never reap them
+        while os.waitpid(-1, os.WNOHANG)[0]:
+            pass
 
 
 async def status_of(process: subprocess.Popen[bytes]) -> int:

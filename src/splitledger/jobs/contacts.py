@@ -119,9 +119,7 @@ class Contacts(contextlib.ExitStack):
         """Says whether some server has answered of any two zones that hold a withdrawal."""
         servers, silent = self._copy.servers, self.silent
         machines = Machines.at(servers, self._copy.config.zones)  # which no lying server has named
-        has_zones = all(map(machines.zone_of, silent))
-        counts = machines.count_machines, *[machines.count_zones] * has_zones
-        return any(count(silent) <= min(1, max(0, count(servers) - 2)) for count in counts)
+        return machines.are_few(silent, among=servers)
 
     def bypass_for(self, run: str) -> Bypass:
         """Returns the way round a cut that would hide all but one zone of the job's servers."""
@@ -233,7 +231,7 @@ class Contacts(contextlib.ExitStack):
             await channel.receive(Done)
 
     async def revoked(self, server: str) -> Revoked:
-        async with self.opened(server, AskRevoked()) as channel:
+        async with self.opened(server, AskRevoked(can_run=self.network.trust.can_run())) as channel:
             return await channel.receive(Revoked)
 
     async def surroundings(self, server: str) -> Surroundings:

@@ -53,6 +53,7 @@ from splitledger.protocol.notices import (
 )
 from splitledger.protocol.ports import LedgerUnavailableError
 from splitledger.protocol.queue import Queued
+from splitledger.protocol.release import NUMBERS
 from splitledger.protocol.sightings import Roll
 from splitledger.storage.log_end import LogEnd
 from splitledger.storage.queue_log import BookmarkFile
@@ -147,6 +148,7 @@ class Server(Node):
         """Only a job that retires its absent hospitals needs to know whose `serve` runs."""
         retiring = [job.job for job in self._copy.queue.open if job.job.retire_after_s]
         hospitals = (name for job in retiring for name in job.hospitals)
+        self._door.sightings.note(self._name, NUMBERS, now_s(), self._door.trust.can_run())
         folder, roll = self._copy.kit.queue, self._door.roll(hospitals)
         if not retiring:
             roll = Roll(other_wires=roll.other_wires)

@@ -7,6 +7,8 @@ from splitledger.jobs.contacts import Contacts
 from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.jobs.site import Site
 from splitledger.jobs.start import SiteForOneJob
+from splitledger.jobs.switching.machine import Machine, open_jobs_of
+from splitledger.jobs.switching.switcher import keep_ready
 from splitledger.storage.files import exclusive
 from splitledger.transport.door import Door
 
@@ -19,11 +21,13 @@ async def serve(
     with exclusive(copy.kit.queue):
         door = Door(copy.credentials, config.servers, config.listen) if role == "trunk" else None
         with Contacts(copy, config.queue_egress_path, door) as contacts:
+            machine = Machine(config.name, copy.node_file, lambda: open_jobs_of(copy))
+            switching = keep_ready(machine, contacts.network.trust)
             if door:
                 from splitledger.jobs.server import Server, ServerForOneJob  # with etcd's client
 
                 server = ServerForOneJob if is_for_one_job else Server
-                await server(copy, contacts, log_format, door).run()
+                await server(copy, contacts, log_format, door).run(switching)
             else:
                 site = SiteForOneJob if is_for_one_job else Site
-                await site(copy, contacts, log_format, metrics_file).run()
+                await site(copy, contacts, log_format, metrics_file).run(switching)

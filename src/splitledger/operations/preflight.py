@@ -39,6 +39,7 @@ from splitledger.ledger.member.etcd import find_etcd
 from splitledger.operations import openssl, profiles
 from splitledger.operations.probe import Probed, probe
 from splitledger.protocol.disk_needs import spelt
+from splitledger.protocol.entries import Begin
 from splitledger.protocol.lease import is_tight, lease_for
 from splitledger.protocol.models import ModelError, NonFiniteError
 from splitledger.storage.files import is_in_use, make_folder, write_durably
@@ -351,13 +352,7 @@ class _Machine:
         return f"the processor can run {kernels} kernels"
 
     def _numerics(self) -> str:
-        from splitledger.learning.terms import own_terms
-        from splitledger.trunk.forks import ForkedTrunk
-
-        if role_of(self._config.name) == "trunk":
-            own = replace(ForkedTrunk(self._job).terms(), trunk=b"")  # which a probe is not told
-        else:
-            own = own_terms(self._job)
+        own = terms_of(self._config.name, self._job)
         numerics = own.trunk_numerics or own.numerics
         for terms in self._probed.terms.values():
             terms.require(own)
@@ -470,3 +465,13 @@ def _file_system(folder: Path) -> str:
         disk for disk in psutil.disk_partitions(all=True) if folder.is_relative_to(disk.mountpoint)
     ]
     return max(reversed(above), key=lambda disk: len(disk.mountpoint)).fstype if above else ""
+
+
+def terms_of(name: str, job: Job) -> Begin:
+    """Returns the terms on which that node would compute, but for the trunk's first weights."""
+    from splitledger.learning.terms import own_terms
+    from splitledger.trunk.forks import ForkedTrunk
+
+    if role_of(name) == "trunk":
+        return replace(ForkedTrunk(job).terms(), trunk=b"")  # which a probe is not told
+    return own_terms(job)

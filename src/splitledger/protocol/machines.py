@@ -73,6 +73,12 @@ class Machines(msgspec.Struct):
             for count in (self.count_machines, self.count_zones)
         )
 
+    def are_few(self, silent: Collection[str], among: Collection[str]) -> bool:
+        """Says whether, of any two zones, some server is not among the silent ones."""
+        has_zones = all(map(self.zone_of, silent))
+        counts = self.count_machines, *[self.count_zones] * has_zones
+        return any(count(silent) <= min(1, max(0, count(among) - 2)) for count in counts)
+
     def would_add(self, server: str, holders: Collection[str], copies: int) -> bool:
         """Says whether a copy on this server would bring the holders nearer to so many."""
         return len(holders) < copies or not self.are_enough(holders, copies, [*holders, server])

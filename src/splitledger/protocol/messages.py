@@ -43,7 +43,7 @@ from splitledger.protocol.entries import (
 )
 from splitledger.protocol.generations import Generation
 from splitledger.protocol.notices import Answer, Notice, RunId, ServerName, SiteNotice
-from splitledger.protocol.release import NUMBERS
+from splitledger.protocol.release import NUMBERS, Release
 from splitledger.protocol.roster import Roster
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.protocol.stages import StepTimes
@@ -67,7 +67,10 @@ class Failure(Tagged, frozen=True):
 
 
 class OtherRelease(Tagged, frozen=True):
-    """A server's only answer to a caller of another release. No release may change its form."""
+    """+ A server's only answer to a caller of another release. No release may change its form.
+
+    Its payload is the operator's order to switch, if there is one: see `switching.py`.
+    """
 
     own: Annotated[str, msgspec.Meta(pattern=r"^[ -~]{1,255}\Z")]
 
@@ -568,6 +571,10 @@ class Addresses(Tagged, frozen=True):
 # From anyone to a trunk server. Its transport answers these: see `identity/revocations.py`.
 
 Nonce = Annotated[bytes, msgspec.Meta(max_length=8)]
+MOST_ORDER_BYTES = 256
+MOST_PROGRAMS = 4
+# The release that a node runs, and the later ones that have rehearsed at its site.
+Programs = Annotated[tuple[Release, ...], msgspec.Meta(max_length=MOST_PROGRAMS)]
 
 
 class AskRevoked(Tagged, frozen=True):
@@ -577,6 +584,7 @@ class AskRevoked(Tagged, frozen=True):
     """
 
     release: tuple[Number, Number, Number] = NUMBERS
+    can_run: Programs = ()  # empty from a job's process or a command
 
 
 class SwapRevoked(Tagged, frozen=True):
@@ -586,6 +594,7 @@ class SwapRevoked(Tagged, frozen=True):
     edge: bytes
     release: tuple[Number, Number, Number] = NUMBERS
     nonce: Nonce = b""  # of its process, for `recover` to sign
+    can_run: Programs = ()
 
 
 class Revoked(Tagged, frozen=True):
@@ -597,6 +606,7 @@ class Revoked(Tagged, frozen=True):
     summons: bytes = b""  # a generation again, signed together with the nonces of running nodes
     nonces: list[Nonce] = []  # for an operator: the server's, and those of the nodes that call it
     certificates: list[bytes] = []  # likewise: all that it has been shown since it started
+    switch: Annotated[bytes, msgspec.Meta(max_length=MOST_ORDER_BYTES)] = b""  # the last order
 
 
 # From anyone's `preflight` to a trunk server.
@@ -698,6 +708,7 @@ class Sighting(msgspec.Struct, frozen=True):
     release: str
     age_s: float = 0.0
     shares_wire: bool = True  # or else the server turns that node away
+    can_run: Programs = ()
 
 
 class Status(Tagged, frozen=True, kw_only=True):

@@ -35,6 +35,10 @@ class LinkError(Exception):
 class OtherReleaseError(LinkError):
     """The peer speaks another wire."""
 
+    def __init__(self, words: str = "", release: str = "") -> None:
+        super().__init__(words)
+        self.release = release  # that the peer runs
+
 
 class DeclinedError(LinkError):
     """A request is declined. A handler sends this error as `Failure`, and the peer raises it."""

@@ -7,15 +7,46 @@ All of an alliance's jobs use the same certificates and ports. So a connection's
 *label*, which is the wire and the job, and no message of one job can be heard in another.
 """
 
-from typing import cast
+import re
+from typing import Annotated, NamedTuple, cast
+
+from msgspec import Meta
 
 VERSION = "0.5.0"
 # Of `VERSION`. A node tells these, as no text may leave a hospital.
 NUMBERS = cast(tuple[int, int, int], tuple(map(int, VERSION.split(".")[:3])))
 WIRE = 17  # raised with every change to a message, and with every new kind of entry or notice
-RELEASE = f"splitledger {VERSION} (wire {WIRE})"
+RELEASE = f"splitledger {VERSION} (wire {WIRE})"  # no release may change this form
 WIRE_LABEL = f"splitledger with wire {WIRE}"
 QUEUE = "queue"  # in place of a job, on the connections that tell which jobs there are
+VERSION_PATTERN = r"([0-9]{1,3})\.([0-9]{1,3})\.([0-9]{1,3})"
+
+_Small = Annotated[int, Meta(ge=0, le=999)]
+
+
+class Release(NamedTuple):
+    """A later one is greater."""
+
+    wire: _Small
+    major: _Small
+    minor: _Small
+    patch: _Small
+
+    @property
+    def version(self) -> str:
+        return f"{self.major}.{self.minor}.{self.patch}"
+
+    def __str__(self) -> str:
+        return f"splitledger {self.version} (wire {self.wire})"
+
+
+RUNNING = Release(WIRE, *NUMBERS)
+
+
+def release_in(words: str) -> Release | None:
+    """Reads what `RELEASE` is in any release."""
+    found = re.fullmatch(rf"splitledger {VERSION_PATTERN} \(wire ([0-9]{{1,3}})\)", words.strip())
+    return Release(int(found[4]), *map(int, found.groups()[:3])) if found else None
 
 
 def label_of(job: str) -> str:

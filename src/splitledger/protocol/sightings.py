@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 from splitledger.config.job import MEMBERS
 from splitledger.config.timing import CORE_REVOCATIONS_EVERY_S, HERE_S, timing
-from splitledger.protocol.messages import Departures, RaftRole, Sighting, Surroundings
+from splitledger.protocol.messages import Departures, Programs, RaftRole, Sighting, Surroundings
 
 
 class Roll(NamedTuple):
@@ -47,15 +47,20 @@ class Sightings:
     def __init__(self) -> None:
         self._last: dict[str, tuple[str, float]] = {}  # each caller's release, and when it called
         self._of_other_wires: set[str] = set()
+        self._can_run: dict[str, Programs] = {}
         self.roll = Roll()
 
-    def note(self, caller: str, numbers: Iterable[int], now_s: float) -> None:
+    def note(
+        self, caller: str, numbers: Iterable[int], now_s: float, can_run: Programs = ()
+    ) -> None:
+        self._can_run[caller] = can_run or self._can_run.get(caller, ())
         self._last[caller] = named(numbers), now_s
         self._of_other_wires.discard(caller)
 
     def note_other_wire(self, caller: str, label: str, now_s: float) -> None:
         self._last[caller] = label.partition(" for ")[0], now_s
         self._of_other_wires.add(caller)
+        self._can_run.pop(caller, None)
 
     def note_roll(self, roll: Roll, now_s: float) -> None:
         self.roll, called_s = roll, now_s - 3 * HERE_S  # at the earliest
@@ -81,7 +86,9 @@ class Sightings:
 
     def as_of(self, now_s: float) -> dict[str, Sighting]:
         return {
-            name: Sighting(release, now_s - at_s, name not in self._of_other_wires)
+            name: Sighting(
+                release, now_s - at_s, name not in self._of_other_wires, self._can_run.get(name, ())
+            )
             for name, (release, at_s) in self._last.items()
         }
 

@@ -20,6 +20,8 @@ import socket
 import weakref
 from collections.abc import AsyncIterator, Callable, Mapping
 
+from msgspec.structs import replace
+
 from splitledger.concurrency import every, first_cause, now_s
 from splitledger.config.job import MEMBERS
 from splitledger.config.limits import Limits
@@ -40,6 +42,7 @@ from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import Drain, Prune, PruneAround, Retire, Stop, StopWaiting
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import (
+    MOST_ORDER_BYTES,
     AskRevoked,
     Failure,
     Message,
@@ -60,7 +63,7 @@ from splitledger.protocol.ports import (
     LinkError,
     OtherReleaseError,
 )
-from splitledger.protocol.release import RELEASE, job_in, label_of
+from splitledger.protocol.release import NUMBERS, RELEASE, job_in, label_of
 from splitledger.protocol.sightings import Sightings
 from splitledger.transport import session
 from splitledger.transport.allowance import Allowance
@@ -214,7 +217,9 @@ class TlsNetwork:
         """Returns a server's revocation lists, and gives it this node's."""
         own, nonce = self.trust.revocations.lists, self.trust.revocations.succession.nonce
         async with self.dial(server) as channel:
-            await channel.send(SwapRevoked(own.core, own.edge, nonce=nonce))
+            await channel.send(
+                SwapRevoked(own.core, own.edge, NUMBERS, nonce, self.trust.can_run())
+            )
             return await channel.receive(Revoked)
 
     async def swap_lists_with_all(self) -> None:
@@ -337,7 +342,10 @@ class TlsNetwork:
             case OtherJob(is_removed=True):
                 raise OtherJobError(f"{peer} has deleted this job, as the operator has removed it")
             case OtherRelease(own=theirs) if theirs != RELEASE:
-                raise OtherReleaseError(_other_release(peer, theirs))
+                if 0 < channel.unread_bytes <= MOST_ORDER_BYTES:
+                    order, revocations = await channel.receive_payload(), self.trust.revocations
+                    await revocations.take(replace(revocations.lists, switch=bytes(order)))
+                raise OtherReleaseError(_other_release(peer, theirs), theirs)
         raise OtherJobError(
             f"{peer} accepts no message for this job, as it is starting or runs another job. See "
             "`splitledger jobs DIR`"
@@ -413,7 +421,7 @@ class TlsNetwork:
                     # Its handshake has not failed, so others at its address must not pay for it.
                     self.sightings.note_other_wire(channel.peer, theirs, now_s())
                     self._limits.tell(address, _other_release(channel.peer, theirs))
-                    await channel.send(OtherRelease(RELEASE))
+                    await channel.send(OtherRelease(RELEASE), self.trust.revocations.switch.content)
                 else:
                     await channel.send(self._other_job(channel.peer, job))
         except LinkError as error:
@@ -435,7 +443,7 @@ class TlsNetwork:
             with channel.conversation():
                 try:
                     if isinstance(opening, AskRevoked | SwapRevoked):
-                        self.sightings.note(channel.peer, opening.release, now_s())
+                        self.sightings.note(channel.peer, opening.release, now_s(), opening.can_run)
                     if isinstance(opening, AskRevoked | SwapRevoked | Revoked):
                         await self.trust.revocations.answer(channel, opening)
                         continue

@@ -16,6 +16,7 @@ from splitledger.errors import BadInputError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import RENEW, Credentials
 from splitledger.identity.revocations import Revocations
+from splitledger.protocol.messages import Programs
 from splitledger.protocol.ports import DeclinedError, LinkError
 from splitledger.transport.channel import TlsChannel
 
@@ -33,6 +34,7 @@ class Trust:
         self._unreached: dict[str, str] = {}  # or was not reached, since any last answered
         self._answered_s = self._rejected_s = -math.inf
         self.has_left: Callable[[str], bool] = lambda _: False  # set by a node that reads the log
+        self.can_run: Callable[[], Programs] = tuple  # set by a node that could switch its release
 
     def admit(self, channel: TlsChannel, shown: Certificate) -> bool:
         """Notes the certificate that a new connection's peer has shown. Returns `holds`."""

@@ -20,7 +20,7 @@ from splitledger.process import waiting_for
 from splitledger.protocol import verdicts
 from splitledger.protocol.entries import Limit
 from splitledger.protocol.limits import describe_rest
-from splitledger.protocol.messages import RaftRole, Status
+from splitledger.protocol.messages import RaftRole, Sighting, Status
 from splitledger.protocol.retries import doubt_about_survey
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, checkpoint_of
 from splitledger.protocol.sightings import latest
@@ -148,8 +148,12 @@ def _describe_sharing(status: Status) -> Iterator[str]:
 
 
 def describe_releases(names: list[str], statuses: Iterable[Status]) -> Iterator[str]:
+    return describe_sightings(names, latest(status.releases for status in statuses))
+
+
+def describe_sightings(names: list[str], seen: dict[str, Sighting]) -> Iterator[str]:
     """Yields a line for each release, which names the nodes that were last seen to run it."""
-    seen, nodes = latest(status.releases for status in statuses), collections.defaultdict(list)
+    nodes = collections.defaultdict(list)
     for name in names:
         if (sighting := seen.get(name)) is None:
             nodes["release not known, as no server has heard from them lately"].append(name)

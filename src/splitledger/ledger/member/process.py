@@ -17,9 +17,9 @@ import errno
 import itertools
 import logging
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import aiohttp
 from msgspec.structs import replace
@@ -73,7 +73,9 @@ _QUICK_AGAIN_S = 60.0
 _OF_THE_MEDIUM = (errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.ENODATA)
 
 
-async def run_member(config: NodeConfig) -> None:
+async def run_member(
+    config: NodeConfig, *beside: Callable[[Trust], Coroutine[Any, Any, None]]
+) -> None:
     credentials = Credentials(Path(config.credentials))
     calls = Calls(config)
     revocations = calls.trust.revocations
@@ -97,6 +99,7 @@ async def run_member(config: NodeConfig) -> None:
                     until_replaced((number, True), revocations, credentials, addresses),
                     keep_entering(revocations, member.is_awaited_in),
                     calls.run(number, member.keep_checking_in),
+                    *(work(calls.trust) for work in beside),
                 )
                 log.warning(
                     "starts with a new ledger, because the operator has recovered the ledger"
