@@ -1,9 +1,11 @@
 """An alliance of real processes switches to a release with the next wire, by one order."""
 
+import contextlib
 import itertools
 import json
 import re
 import time
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import psutil
@@ -55,6 +57,23 @@ class Sites(Alliance):
 
         wait_until(are_known)
 
+    @contextlib.contextmanager
+    def held(self, *names: str) -> Iterator[None]:
+        """These nodes stand still, however long the block takes."""
+        nodes = [psutil.Process(self.processes[name].pid) for name in names]
+        family = [each for node in nodes for each in (node, *node.children(recursive=True))]
+
+        def signal_all(how: Callable[[psutil.Process], None]) -> None:
+            for each in family:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    how(each)
+
+        signal_all(psutil.Process.suspend)
+        try:
+            yield
+        finally:
+            signal_all(psutil.Process.resume)
+
     def has_switched(self, name: str) -> bool:
         """Under the process ID that its service manager knows."""
         command = psutil.Process(self.processes[name].pid).cmdline()
@@ -79,9 +98,11 @@ def test_one_order_switches_the_nodes_that_are_ready_and_the_others_follow(tmp_p
         wait_until(lambda: operator.run("pause", "alliance", statuses=(0, 1)).returncode == 0)
         sites.start(*SITES)
         wait_until(lambda: all("paused" in sites.said_by(site) for site in SITES))
-        operator.run("resume", "alliance")
-        sites.until_more_saved(LATE, steps=1)
-        operator.run("pause", "alliance")  # or a quick machine would finish the job meanwhile
+        with sites.held(*SITES):  # or the job could finish while a command starts or ends
+            operator.run("resume", "alliance")
+        wait_until(lambda: sites.saved_at(LATE))
+        with sites.held(*SITES):
+            operator.run("pause", "alliance")
 
         sites.install("operator", *(name for name in NODES if name not in (LATE, SERVERS[2])))
         spoil(other := install(tmp_path / "other"), "learning/terms.py", "_STUDIES += 1")
