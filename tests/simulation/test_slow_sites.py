@@ -210,6 +210,16 @@ def test_a_small_site_is_not_passed_over_where_each_server_holds_one_step(monkey
     assert max(lost_s + [alliance.world.now_s - at_s for at_s in turned_away_s.values()]) < 2
 
 
+def test_a_small_site_that_keeps_the_jobs_pace_does_not_say_that_it_waits(monkeypatch) -> None:
+    job, said = Job(studies=(3_200, 320_000), trunk_servers=1), set()
+    with slowed(monkeypatch, job, 8, "upload", lambda *_: 0) as alliance:
+        world, small = alliance.world, alliance.hospitals[0]
+        for half_s in range(20, 50):
+            world.run(lambda until_s=half_s / 2: world.now_s > until_s)
+            said.add(small.says())
+    assert said == {""}
+
+
 def test_sites_that_are_all_as_slow_are_not_kept_to_half_of_the_memory(monkeypatch) -> None:
     job = Job(studies=(STUDIES,) * 6, trunk_servers=2)
     with slowed(monkeypatch, job, 2, "turn", lambda *_: 4) as alliance:

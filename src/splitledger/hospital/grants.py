@@ -12,6 +12,7 @@ that finds no step soon is given back, and nothing is refused or written to the 
 import asyncio
 import contextlib
 import itertools
+import math
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 
@@ -64,6 +65,7 @@ class Grants:
         self._is_prompt = False  # in making the last step ready
         self._ready_after_s = 0.0  # from when its place came free, so with the update before it
         self._ended: dict[int, tuple[float, float]] = {}  # by sequence: when, and after how long
+        self._last_ended_s = -math.inf
 
     @contextlib.asynccontextmanager
     async def taken(self, sequence: int, ready_after_s: float) -> AsyncIterator[Granted]:
@@ -86,6 +88,7 @@ class Grants:
                 yield granted
         finally:
             self._under_way -= 1
+            self._last_ended_s = now_s()
             self._ended[sequence] = now_s(), now_s() - granted.granted_s
 
     def _note_ready(self, sequence: int, making_s: float) -> None:
@@ -139,8 +142,9 @@ class Grants:
                         raise _UnusedError
 
     def _awaited(self) -> str:
-        """While a step is under way, the next may only be waiting for this hospital's link."""
-        return "a trunk server to accept a step" if self._ready and not self._under_way else ""
+        """Soon after a step, the next may only be waiting for this hospital's link or its pace."""
+        is_idle = not self._under_way and now_s() - self._last_ended_s >= Waits.NOTICE_S
+        return "a trunk server to accept a step" if self._ready and is_idle else ""
 
     async def _ask_around(self, decided: int) -> Granted:
         """Asks at one server after another. No step has begun, so a failure refuses none."""
