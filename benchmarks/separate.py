@@ -2,10 +2,11 @@
 
     python -m benchmarks.separate kits examples/alliance.toml calm --servers a b --members c d e f
     python -m benchmarks.separate run calm/kits/NODE --records DIR    # on each node's machine
-    python -m benchmarks.machines calm                                # once the files are back
+    python -m benchmarks.spent calm                                   # once the files are back
+    python -m benchmarks.separate together examples/alliance.toml calm    # or all on this machine
 
 `run` starts the nodes of one machine with tcmalloc, and ends when they do. In DIR it leaves each
-node's log, each hospital's trace for `benchmarks/waits.py`, and `load.jsonl`. That file shows
+node's log, its trace for `benchmarks/waits.py`, and `load.jsonl`. That file shows
 whether the machine was short of cores, and how much of their time its host withheld.
 """
 
@@ -18,6 +19,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import psutil
@@ -48,17 +50,41 @@ def run(asked: argparse.Namespace) -> None:
         nodes = []
         for kit in asked.kits:
             variables = preloading_tcmalloc() | {"PYTHONPATH": str(asked.source)}
-            if kit.name.startswith("hospital"):
-                variables["PYTHONPATH"] += f":{ROOT / 'benchmarks/trace'}"
-                variables["BENCHMARK_TRACE"] = str(asked.records / f"{kit.name}.steps.jsonl")
+            variables["PYTHONPATH"] += f":{ROOT / 'benchmarks/trace'}"
+            variables["BENCHMARK_TRACE"] = str(asked.records / f"{kit.name}.steps.jsonl")
+            if asked.hops:
+                variables["BENCHMARK_HOPS"] = str(asked.records / "hops")
             log = asked.records / f"{kit.name}.log"
             nodes.append(stack.enter_context(running([*PROGRAM, "start", kit], log, **variables)))
-        load = stack.enter_context((asked.records / "load.jsonl").open("a"))
         until_s = time.monotonic() + asked.seconds
-        while time.monotonic() < until_s and any(node.poll() is None for node in nodes):
-            percent = psutil.cpu_times_percent(LOOK_S)
-            busy = round(100 - percent.idle - percent.iowait - percent.steal)
-            look = {"time": round(time.time()), "busy": busy, "withheld": round(percent.steal)}
+        record_load(
+            asked.records,
+            lambda: time.monotonic() < until_s and any(node.poll() is None for node in nodes),
+        )
+
+
+def run_together(asked: argparse.Namespace) -> None:
+    asked.dir.mkdir(parents=True)
+    paths = f"{asked.source}:{ROOT / 'benchmarks/trace'}"
+    variables = {"PYTHONPATH": paths, "BENCHMARK_TRACE": str(asked.dir / "all.steps.jsonl")}
+    command = [*PROGRAM, "run", asked.job, "--dir", asked.dir / "run"]
+    with running(command, asked.dir / "run.log", **variables) as job:
+        record_load(asked.dir, lambda: job.poll() is None)
+
+
+def record_load(records: Path, goes_on: Callable[[], bool]) -> None:
+    """The shares are percentages of all cores' time. The bytes count from the machine's start."""
+    with (records / "load.jsonl").open("a") as load:
+        while goes_on():
+            percent, net = psutil.cpu_times_percent(LOOK_S), psutil.net_io_counters(pernic=True)
+            look = {
+                "time": round(time.time()),
+                "busy": round(100 - percent.idle - percent.iowait - percent.steal),
+                "on disk": round(percent.iowait),
+                "withheld": round(percent.steal),
+                "sent": max(each.bytes_sent for each in net.values()),
+                "written": psutil.disk_io_counters().write_bytes,
+            }
             print(json.dumps(look), file=load, flush=True)
 
 
@@ -79,6 +105,11 @@ def main() -> None:
     nodes.add_argument("kits", nargs="+", type=Path)
     nodes.add_argument("--records", type=Path, required=True)
     nodes.add_argument("--seconds", type=float, default=math.inf, help="until it ends the nodes")
+    nodes.add_argument("--hops", action="store_true", help="for benchmarks/trace/hops.py")
+    together = actions.add_parser("together")
+    together.set_defaults(action=run_together)
+    together.add_argument("job", type=Path)
+    together.add_argument("dir", type=Path)
     asked = parser.parse_args()
     asked.action(asked)
 

@@ -1,0 +1,92 @@
+# Where the main job's time goes
+
+`python -m benchmarks.spent` makes these tables from the files of a whole job. A *step's* stages are timed at its hospital. The machines' shares come from the kernel's counters, and *withheld* is the time that a virtual
+machine's host kept for other work. Both count until 90% of the hospitals had saved their last step.
+
+## On one machine
+
+The whole of `examples/alliance.toml` ran once on 01ff5826, on 32 virtual cores of an AMD EPYC (Zen 5, AVX-512). **It took 607 s,** refused no step, and reached an AUROC of 0.906. The longest gap was 2.7 s.
+
+| seconds until a hospital had | half of them | 90% | the last |
+|---|---|---|---|
+| saved its first step | 1.3 | 2.2 | 2.9 |
+| saved half of its steps | 306 | 326 | 356 |
+| saved its last step | 601 | 601 | 604 |
+| settled and scored | 612 | 612 | 612 |
+
+| a step's ms | median | slowest 1% | mean |
+|---|---|---|---|
+| waiting for its grant | 379 | 3,768 | 656 |
+| making and sending activations | 32 | 79 | 35 |
+| waiting for the trunk, and the head | 35 | 126 | 41 |
+| receiving the gradient | 58 | 164 | 65 |
+| the bottom's gradient, and the disk | 20 | 90 | 24 |
+| waiting for the ledger | 125 | 275 | 132 |
+| updating the weights | 4 | 20 | 5 |
+| from the grant on | 292 | 527 | 302 |
+
+The cores were 75% busy, 9% withheld, 6% waiting for the disk and 10% idle. The loopback carried 6.1 GB a second, and the disk took 637 MB. A step cost 145 CPU ms: 39 in the hospitals' threads, 34 in the servers' threads,
+21 in the trunk's passes, 43 in event loops, and 8 elsewhere. Its threads spent another 220 ms in the kernel's queues, waiting for a core.
+
+**There is no tail, and the machine is busy.** The last hospital was the largest, by 3 s. The long waits for a grant are those of small hospitals, which keep the job's pace. So only less work for each step can help here.
+
+## On separate machines
+
+**The question for separate machines** is what the whole main job waits for, now that it has homes and pools, and how far it is from the time of its bytes. One machine is short of processors, and so cannot show a
+link's limit. A quarter of the job [had too few hospitals](whole-job-apart.md#homes-and-pools-against-release-04-in-turn) to show a tail, or a coordinator with 16 servers. So this needs all 60 machines.
+
+They were virtual AMD EPYCs (Zen 4), with 6 cores at each server, 4 at the 20 larger hospitals and 2 elsewhere. They had CUBIC, packets of 50 kB and a round trip of 20 ms. Each machine's traffic goes through a tunnel
+on its own cores. Hosts withheld from nothing to 60% of a machine's time, and that changed within minutes. We moved and chose no machine.
+
+### The first look, on 01ff5826
+
+Plain TCP carried 255 steps a second with all hospitals sending, and 310 with the 16 largest. So **the limit was about 320 to 390 s** by the servers' links. Alone, a server carried from 5 to 20 steps a second.
+The most starved hospital carried 6.7, and its 3,310 steps would take 490 s.
+
+We ended the job after 131 s, as it was making 120 steps a second, and that hospital would have needed 2,000 s.
+
+| a step's ms | median | slowest 1% | mean |
+|---|---|---|---|
+| waiting for its grant | 338 | 3,675 | 636 |
+| making and sending activations | 84 | 1,428 | 151 |
+| waiting for the trunk, and the head | 65 | 614 | 114 |
+| receiving the gradient | 175 | 959 | 237 |
+| the bottom's gradient, and the disk | 7 | 55 | 11 |
+| waiting for the ledger | 111 | 1,141 | 177 |
+| updating the weights | 3 | 27 | 5 |
+| from the grant on | 556 | 2,683 | 695 |
+
+The servers were 37% busy and 14% withheld, and the hospitals 25% and 11%. Disks took 1%. So **the machines mostly waited, and the tail was our own making.** These trials ran for about 50 s each, one after the other.
+
+| | steps a second at the ten largest hospitals together | the starved hospital's upload, ms |
+|---|---|---|
+| 0.4.0 | 51 | 286 |
+| 01ff5826 | 56 | 1,183 |
+| with no pace | 54 | 327 |
+| with homes that never change | 61 | 1,967 |
+| the same with no pace | 46 | 353 |
+| the same with a pace that makes up for 8 ms, not 0.7 | 48 | 282 |
+
+The last two rows had far busier hosts, so only their last column can be compared.
+
+- **The pace collapsed on a busy host.** A sender that woke late lost its time, the delay passed for a full queue, and each rest lowered the speed. Servers' downloads fell in the same way, to 900 ms with a single hospital.
+  [The lanes](lanes.md) now make up for lost time.
+- **The pace is still worth having.** On a quiet pair of machines, upload, turn and download took 40, 56 and 104 ms with it, and 52, 82 and 163 without.
+- **Hospitals moved every few seconds.** Two servers were stragglers and recovered eight times in a minute, and each change moved about a dozen hospitals.
+
+### Placing hospitals better gains little
+
+`python -m tests.protocol.uneven` runs the real planner over a whole epoch of a fluid model that is fitted to these machines. A move makes steps 1.6 times as slow for 3 s. The figures are means of four or six seeds, which differ by about 2%.
+Machines that are all as quick as the best need 532 s.
+
+| the planner | seconds until the last step | moves |
+|---|---|---|
+| as it is | 716 | 3,777 |
+| `WORTH` of 15%, not 4% | 735 | 1,193 |
+| that, and capacities from the quickest guest's whole step, smoothed and with no allowance | 701 | 628 |
+| that, and large hospitals weigh more than their steps | 694 | 748 |
+| that, and small hospitals keep the largest's pace up to 1.5 times the median's | 720 | 712 |
+| 4% only once in each fiftieth of the time left, and 20% between | 720 | 1,569 |
+
+We had expected a third from giving the large hospitals the quick servers. But a hospital that falls behind has more steps left, so its neighbours already move away. And the servers' links are two thirds full, so there is no quiet
+server to give. A `WORTH` of 15% is even harmful: `tests.simulation.links --share 0.08` took 34.6 s with it, against 24.4 s. **What binds is four steps in flight, each of which queues at a server's link.** So we kept none of these.
