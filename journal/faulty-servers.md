@@ -47,7 +47,7 @@ own, as a server with another kind of processor cannot join such a job.
 
 ## Sums and rounds
 
-To check a group's sum, its gradients must travel. So the sampled group has only two steps, once in 64 steps. That sends 4 gradients more, or about 5% of a
+To check a group's sum, its gradients must travel. So only the sum of a group's first two steps is checked, once in 64 steps ([at first that group had only two](slow-disks.md)). That sends 2 gradients more, or about 12% of a
 server's bytes with groups of 12. This is counted, and not timed. A job that checks every pass has no groups.
 
 In rounds, one difference still only makes a server begin again from the checkpoint. An applier or a helper that differs even then is outvoted.

@@ -207,7 +207,7 @@ class Groups:
     def _savable_together(self, candidates: list[Member]) -> list[Member]:
         """Returns the first, and those that the log would save with it if it were asked now."""
         members = candidates[:1]
-        most = 2 if self.repeats and self.repeats.is_sum_due() else MOST_MEMBERS
+        most = 2 if self.repeats and self.repeats.checks_whole_sums else MOST_MEMBERS
         for member in candidates[1:]:
             is_room = len(members) < min(self._round_steps, most)
             if is_room and self._state.can_save_together(_saves_of([*members, member])):
@@ -238,10 +238,15 @@ class Groups:
 
     async def _stored(self, members: list[Member]) -> SaveGroup:
         gradients = [each.gradient for each in members]
+        of_two = None
+        is_sample = self.repeats and self.repeats.samples(len(members))
+        if is_sample and len(members) > 2:  # first, as there is one buffer for sums
+            of_two = await self._workers.run(lambda: self._add(gradients[:2])[1])
         total, sum_digest = await self._workers.run(self._add, gradients)
         storing = self._store(Blob.gradient(members[0].step, sum_digest), total, members)
         until_s = min(each.lease.expires_s for each in members)
-        if self.repeats and (checking := self.repeats.check_of(gradients, sum_digest, until_s)):
+        if self.repeats and is_sample:
+            checking = self.repeats.check_sum(gradients[:2], of_two or sum_digest, until_s)
             shard, _ = await both(storing, checking)
         else:
             shard = await storing

@@ -10,14 +10,15 @@ step that may be checked is granted a second room, for a copy (`protocol/budget.
 called once the feature gradient is here, and computes while this server and the hospital go
 backward. `polls.py` asks, and `witness.py` answers.
 
-To check a group's sum, its gradients must travel, which is what groups are there to avoid. So the
-group that is sampled has only two steps. A job that checks every pass has no groups.
+To check a group's sum, its gradients must travel, which is what groups are there to avoid. So only
+the sum of a sampled group's first two steps is checked, and a server in a dispute makes no larger
+groups. A job that checks every pass has no groups.
 """
 
 import asyncio
 import collections
 import contextlib
-from collections.abc import AsyncIterator, Coroutine
+from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -152,20 +153,18 @@ class Repeats:
         finally:
             self._under_way.discard(check.poll)
 
-    def is_sum_due(self) -> bool:
-        """Whether the next group is to be checked, and so is to have only two steps."""
-        is_due = self._steps_since("sum") + 2 >= SAMPLE_STEPS or self._must_check()
+    @property
+    def checks_whole_sums(self) -> bool:
+        """Whether the next group may have only two steps."""
+        return self._must_check() and self._witnesses.can_be_had(is_needed=False)
+
+    def samples(self, steps: int) -> bool:
+        """Counts a group of so many steps, and says whether to check the sum of its first two."""
+        self._unchecked["sum"] = unchecked = self._steps_since("sum") + steps
+        is_due = unchecked >= SAMPLE_STEPS or self._must_check()
         return is_due and self._witnesses.can_be_had(is_needed=False)
 
-    def check_of(
-        self, gradients: list[Buffer], own: bytes, until_s: float
-    ) -> Coroutine[None, None, None] | None:
-        """Counts a group. Returns the check of its sum, if it is the sample."""
-        is_sample = len(gradients) == 2 and self.is_sum_due()
-        self._unchecked["sum"] = self._steps_since("sum") + len(gradients)
-        return self._check_sum(gradients, own, until_s) if is_sample else None
-
-    async def _check_sum(self, gradients: list[Buffer], own: bytes, until_s: float) -> None:
+    async def check_sum(self, gradients: list[Buffer], own: bytes, until_s: float) -> None:
         """Raises `DeclinedError` if a witness has another sum, and no third server has this one."""
         seen, size_bytes = (self._state.position, self._state.chain_hash), len(gradients[0])
 
