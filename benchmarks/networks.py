@@ -124,6 +124,16 @@ def progress(log: Log, looks: list[Look], first: int) -> Figures:
     }
 
 
+def bytes_moved(run_pid: int) -> tuple[int, int]:
+    """Returns the bytes on the machine's loopback, with the cut's, and those that servers wrote."""
+    written = 0
+    for process in meter.family([run_pid]):
+        with contextlib.suppress(psutil.Error):
+            is_server = meter.role_of(process.cmdline()) == "trunk"
+            written += process.io_counters().write_bytes if is_server else 0
+    return psutil.net_io_counters(pernic=True)["lo"].bytes_sent, written
+
+
 class _Costs:
     """Reads what the processes of a `run` spend during the steady part, and says when that ends."""
 
@@ -141,7 +151,7 @@ class _Costs:
             return False
         if not self.readings or looks[-1].version > self.readings[-1][0].version:
             self.readings.append((looks[-1], self._spent()))
-            self._moved.append(self._bytes_moved())
+            self._moved.append(bytes_moved(self._training.pid))
             if time.time() - self._weighed_s > _MEMORY_LOOK_S:
                 self._weigh()
         return self.readings[-1][0].time_s - self.readings[0][0].time_s >= self._asked.seconds
@@ -164,15 +174,6 @@ class _Costs:
             "servers_cpu_s_beside_a_pass": round(beside_passes / steps_per_s, 3),
             "pss_mib": {name: size >> 20 for name, size in sorted(self._memory_bytes.items())},
         }
-
-    def _bytes_moved(self) -> tuple[int, int]:
-        """The loopback is the whole machine's, and also carries the cut."""
-        written = 0
-        for process in meter.family([self._training.pid]):
-            with contextlib.suppress(psutil.Error):
-                is_server = meter.role_of(process.cmdline()) == "trunk"
-                written += process.io_counters().write_bytes if is_server else 0
-        return psutil.net_io_counters(pernic=True)["lo"].bytes_sent, written
 
     def _spent(self) -> meter.Spent:
         spent: meter.Spent = collections.Counter()
