@@ -53,6 +53,21 @@ tests:
         eval_time: 5m
         exp_samples:
           - {labels: '{alertname="ServerComputesWrongly", server="trunk-1"}', value: 1}
+  - name: the certificate of any role alerts near its end, and so does a key with two holders
+    interval: 1m
+    input_series:
+      - {series: 'splitledger_certificate_expiry_timestamp_seconds{node="trunk-0"}', values: 1000000x45}
+      - {series: 'splitledger_certificate_expiry_timestamp_seconds{node="ledger-0"}', values: 0x45}
+      - {series: 'splitledger_certificate_expiry_timestamp_seconds{node="operator"}', values: 1300000x45}
+      - {series: 'splitledger_certificate_disputed{node="operator"}', values: 1x45}
+      - {series: 'splitledger_certificate_disputed{node="trunk-0"}', values: 0x45}
+    promql_expr_test:
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="CertificateExpiring", node="trunk-0"}', value: 1}
+          - {labels: '{alertname="CertificateExpiring", node="ledger-0"}', value: 1}
+          - {labels: '{alertname="CertificateDisputed", node="operator"}', value: 1}
   - name: a site that runs and saves nothing alerts, and one that is done does not
     interval: 1m
     input_series:

@@ -68,6 +68,15 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "A snapshot has lacked a part for an hour."}
+      - alert: CertificateExpiring  # of any node or operator, so its own renewal has failed
+        expr: splitledger_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.node }} has under 14 days left. Renew or revoke it."}
+      - alert: CertificateDisputed
+        expr: splitledger_certificate_disputed == 1
+        labels: {severity: critical}
+        annotations: {summary: "The key of {{ $labels.node }} has two holders, and may be stolen. The console says what to do."}
 
   - name: splitledger-site  # for a hospital's IT, from `--metrics-file`
     rules:

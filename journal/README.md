@@ -152,6 +152,7 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [A finite trunk](finite.md) | skip a round whose result is not finite | refusing it; mending one division |
 | [Signatures](signatures.md) | a hospital signs, and the log's rule checks | a check at the hospital alone; trusting the first `Join` |
 | [Revocation](revocation.md) | a signed list | an entry in the log |
+| [Renewing certificates](renewing-certificates.md) | a new key, signed in the operator's folder | an authority at the servers; the same key again; revoking the old certificate |
 
 | using it | we chose | over |
 |---|---|---|

@@ -5,6 +5,7 @@ A machine is a folder and a loopback address of its own.
 
 import contextlib
 import dataclasses
+import datetime
 import json
 import os
 import shutil
@@ -12,7 +13,9 @@ import signal
 import socket
 import subprocess
 import threading
+from collections.abc import Iterator
 from pathlib import Path
+from unittest import mock
 
 from msgspec.structs import replace
 
@@ -24,6 +27,16 @@ from splitledger.config.policy import Policy
 from splitledger.identity.credentials import Credentials
 from splitledger.process import dying_with_us
 from tests.clusters import SPLITLEDGER, own_subnet, splitledger, wait_until, write_job
+
+
+@contextlib.contextmanager
+def days_ago(days: float) -> Iterator[None]:
+    """This process signs and judges certificates as it would have then."""
+    then = datetime.datetime.now(datetime.UTC) - datetime.timedelta(days=days)
+    with contextlib.ExitStack() as patches:
+        for module in "jobs.renewing", "identity.authorities", "identity.certificates":
+            patches.enter_context(mock.patch(f"splitledger.{module}.utc_now", lambda: then))
+        yield
 
 
 @dataclasses.dataclass

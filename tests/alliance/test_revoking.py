@@ -443,7 +443,7 @@ def test_a_backup_with_one_certificate_revokes_it_if_the_queue_has_a_newer(
         kits.provision("--trial")
     folder = RunFolder(kits.root)
     own, said = Authorities(folder.authorities), Enrolled(folder.node("operator").run, "later:7443")
-    monkeypatch.setattr(authorities, "_BACKDATED", authorities._BACKDATED / 2)  # so it is later
+    monkeypatch.setattr(authorities, "BACKDATED", authorities.BACKDATED / 2)  # so it is later
     newest = own.issue("trunk-2", tmp_path / "newest")
     notice = signed(said, Certificate.read(newest.certificate).der, read_key(newest.key))
     (folder.authorities / "issued/trunk-2.1.pem").unlink()

@@ -28,6 +28,7 @@ SMALL = {
     "Vote",
     "Follow",
     "AskRevoked",
+    "AskRenewal",
     "AskSnapshots",
     "Propose",
     "AskQueue",

@@ -24,7 +24,8 @@ if TYPE_CHECKING:
 _PANEL = "Set an alliance up on separate machines"
 app = typer.Typer()
 certificate = typer.Typer(
-    help="Request, sign, install, revoke and list the nodes' certificates.", no_args_is_help=True
+    help="Request, sign, install, renew, revoke and list the nodes' certificates.",
+    no_args_is_help=True,
 )
 app.add_typer(certificate, name="certificate", rich_help_panel=_PANEL)
 Home = Annotated[Path, typer.Argument(help="The alliance's folder.", metavar="DIR")]
@@ -150,6 +151,40 @@ def sign(
     write_whole(out, signed.pem)
     print(f"Signed a certificate for {node}, valid until {signed.expiry}.")
     print(f"If {node} confirms the fingerprint {_fingerprint(content)}, send it {out}.")
+    if any(e.is_self_renewed and not e.has_expired for e in authorities.in_force()[node]):
+        print(
+            f"A holder of {node}'s key has renewed its certificate, and may be a thief. Once "
+            f"{node} has installed this one, run `splitledger certificate revoke {root} {node} "
+            "--keep-newest`."
+        )
+
+
+@certificate.command()
+def renew(root: Home) -> None:
+    """For the operator: sign the renewals that nodes have asked for. A console does this itself."""
+    from splitledger.console.certificates import describe_disputes
+    from splitledger.identity.certificates import Certificate
+    from splitledger.jobs import commands, leaving, renewing
+
+    if (folder := RunFolder(root)).is_on_one_machine:
+        raise BadInputError(
+            f"{root} was made by `splitledger run`, whose nodes ask for no renewals. Name the "
+            "folder that was given to `provision` as `--dir`."
+        )
+    kit = leaving.kit_of(folder) if folder.node_file(OPERATOR).exists() else folder
+    copy = commands.open_copy(kit.root, "operator", "renew certificates")
+    renewals = asyncio.run(renewing.renew(copy))
+    for signed in renewals.signed:
+        print(f"Signed a certificate for {signed.name}, valid until {signed.expiry}.")
+    problems = [
+        f"{name} is not renewed, as {why}. If it is to stay, use `splitledger certificate sign`."
+        for name, why in renewals.refused.items()
+    ]
+    if problems := [*describe_disputes(copy.kit), *problems]:
+        raise FatalError("\n".join(problems))
+    if not renewals.signed:
+        own = Certificate.read(copy.credentials.certificate)
+        print(f"Nothing was signed. This kit's certificate expires on {own.expiry}.")
 
 
 @certificate.command()
@@ -215,11 +250,17 @@ def revoke(
             f"That would lock {root} out of the run. Renew its certificate first, and then add "
             "`--keep-newest`."
         )
-    doomed = authorities.superseded(node) if keep_newest else authorities.issued(node)
     has_none = f"{node} has no such certificate. See `splitledger certificate list {root}`."
-    if not doomed and folder.is_on_one_machine:
-        raise BadInputError(has_none)
-    with authorities.changing:  # so that an older list overtakes no newer one
+    with authorities.changing:  # so that neither an older list nor a renewal overtakes this one
+        issued = authorities.issued(node)
+        if keep_newest and issued and issued[-1].is_self_renewed:
+            raise BadInputError(
+                f"{node}'s newest certificate was renewed with an older key, so a thief of that "
+                f"key may hold it. Renew it with `splitledger certificate sign` first."
+            )
+        doomed = authorities.superseded(node) if keep_newest else issued
+        if not doomed and folder.is_on_one_machine:
+            raise BadInputError(has_none)
         has_heard, servers = revoke_all(doomed)
         # Only now is the queue up to date. To ask for it first would let a thief hold this up.
         if more := _also_doomed(folder, node, authorities, keep_newest):

@@ -89,6 +89,7 @@ def console(
     from splitledger.console.web.server import serve
     from splitledger.console.web.watch import keep_watch
     from splitledger.identity.credentials import Credentials
+    from splitledger.jobs.renewing import keep_signing
 
     folder = RunFolder(root)
     config = folder.node(OPERATOR)
@@ -100,4 +101,5 @@ def console(
     Credentials(Path(config.credentials)).require_valid(config.name)
     following = Following(folder)
     with contextlib.suppress(KeyboardInterrupt):
-        asyncio.run(race(serve(following, listen, tls), following.run(), keep_watch(following)))
+        watching = following.run(), keep_watch(following), keep_signing(folder)
+        asyncio.run(race(serve(following, listen, tls), *watching))

@@ -21,6 +21,7 @@ from splitledger.config.zones import MOST_ZONE_CHARACTERS
 from splitledger.errors import BadInputError
 
 Port = Annotated[int, Meta(ge=1, le=65_000)]
+RENEW_FOR_DAYS = 1825
 _GIB_A_CORE = 4  # as most servers have
 _HOST = re.compile(r"[A-Za-z0-9]([A-Za-z0-9.-]*[A-Za-z0-9])?")
 
@@ -70,6 +71,9 @@ class Alliance(Section, frozen=True, kw_only=True):
 
     server_memory_gib: Annotated[int, Meta(ge=1, le=100_000)] | None = None
     """The memory of each trunk server. The default is 4 GiB for each of its cores."""
+
+    renew_for_days: Annotated[int, Meta(ge=0, le=7300)] = RENEW_FOR_DAYS
+    """For how long a node may renew a certificate that you have signed. 0 forbids that."""
 
     def __post_init__(self) -> None:
         for name, host in self.hosts.items():

@@ -38,6 +38,8 @@ HOSPITAL_REVOCATIONS_EVERY_S = 10.0
 REVOCATIONS_RETRY_S = 1.0  # after a server has not answered
 REVOCATIONS_DELAY_S = 0.1  # so that asking over and over cannot keep a server busy
 EXPIRY_WARNING_EVERY_S = 3600.0
+FIRST_RENEWAL_S = 2.0  # a node asks again for a renewal, and a console signs again, after this long
+RENEWALS_EVERY_S = 600.0  # that pause doubles up to this
 
 # Steps.
 USUAL_LEASE_S = 10  # a measured lease is no shorter, and every site may keep memory this long

@@ -26,6 +26,7 @@ from splitledger.config.policy import Policy
 from splitledger.config.timing import LONGEST_CONVERSATION_S, RETRY_SOON_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.lanes import Lanes, Opened
+from splitledger.identity.renewals import is_well_formed
 from splitledger.protocol import ports
 from splitledger.protocol.entries import (
     ROUNDED_TO,
@@ -42,6 +43,7 @@ from splitledger.protocol.messages import (
     Activations,
     Ask,
     AskQueue,
+    AskRenewal,
     AskRevoked,
     AskSnapshots,
     Done,
@@ -97,6 +99,7 @@ Outgoing = (
     | Follow
     | Propose
     | AskRevoked
+    | AskRenewal
     | AskSnapshots
     | Failure
     | AskQueue
@@ -262,6 +265,7 @@ class Outlet:
             or any(step.hospital != self._hospital for step in _step_ids(read))
             or (isinstance(read, Propose) and not self._is_own(read))
             or (isinstance(read, SiteNotice) and author_of(read, None) != self._hospital)
+            or (isinstance(read, AskRenewal) and not is_well_formed(read))
         ):
             raise _stopped(type(message))
         return read
@@ -269,8 +273,8 @@ class Outlet:
     def _is_own(self, proposal: Propose) -> bool:
         entry = proposal.entry
         voucher = entry.voucher if isinstance(entry, Join) else None
-        is_well_formed = voucher is None or vouches_for(self._hospital, voucher, authority=None)
-        return is_well_formed and may_propose(self._hospital, entry)
+        is_vouched = voucher is None or vouches_for(self._hospital, voucher, authority=None)
+        return is_vouched and may_propose(self._hospital, entry)
 
 
 def _step_ids(value: object) -> Iterator[StepId]:

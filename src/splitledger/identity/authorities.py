@@ -9,7 +9,10 @@ ledger, and whose certificates are no good for a server.
     core.crl, edge.crl          the certificates that each has revoked
     generation                  the ledger's, once `recover` has begun a new one
     generation-N                an earlier one, to which a restore may bring the servers back
+    renew-for-days              as the alliance file has it
     issued/NAME.N.pem           every certificate ever signed, so that it can be revoked
+    issued/NAME.N.used          a trunk server has been shown that one
+    issued/NAME.N.disputed      that one or an earlier one has two holders: see `renewals.py`
 """
 
 import contextlib
@@ -28,10 +31,11 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID
 from msgspec.structs import replace
 
+from splitledger.config.alliance import RENEW_FOR_DAYS
 from splitledger.config.names import in_order
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError
-from splitledger.identity.certificates import Certificate, common_name, subject, utc_now
+from splitledger.identity.certificates import BACKDATED, Certificate, common_name, subject, utc_now
 from splitledger.identity.credentials import (
     CORE_ROLES,
     Credentials,
@@ -48,7 +52,6 @@ from splitledger.protocol.release import Release
 
 VALID_DAYS = 825
 _AUTHORITY_DAYS = 7300
-_BACKDATED = datetime.timedelta(days=30)  # a clock that is behind must not lock a node out
 
 
 class Authorities:
@@ -107,13 +110,28 @@ class Authorities:
 
         `hosts` are those at which a ledger member is dialled, which etcd checks.
         """
+        return self._certify(name, _requested_key(name, request), hosts, days)
+
+    def renew(self, old: Certificate, key: ec.EllipticCurvePublicKey) -> Certificate:
+        """Signs a successor that lasts as long. `renewals.judge` decides whether it may."""
+        days, hosts = old.life / datetime.timedelta(days=1), self.issued(old.name)[-1].hosts
+        return self._certify(old.name, key, hosts, days, old.enrolled)
+
+    def _certify(
+        self,
+        name: str,
+        key: ec.EllipticCurvePublicKey,
+        hosts: Iterable[str],
+        days: float,
+        enrolled: datetime.datetime | None = None,
+    ) -> Certificate:
         role, kind, uses = role_of(name), _kind(name), [ExtendedKeyUsageOID.CLIENT_AUTH]
         if kind == "core":
             uses.append(ExtendedKeyUsageOID.SERVER_AUTH)
-        issuer, key = self._certificate(kind), _requested_key(name, request)
+        issuer = self._certificate(kind)
         names = x509.SubjectAlternativeName([_host(host) for host in (name, *hosts)])
         certificate = Certificate(
-            _draft(subject(name, role), issuer.signed.subject, key, days)
+            _draft(subject(name, role, enrolled), issuer.signed.subject, key, days)
             .add_extension(_key_identifier(issuer), critical=False)
             .add_extension(names, critical=False)
             .add_extension(x509.ExtendedKeyUsage(uses), critical=False)
@@ -127,7 +145,7 @@ class Authorities:
     def _require_unspent(self, name: str, key: ec.EllipticCurvePublicKey) -> None:
         """A certificate is public, so a new one for an old key would let a thief of it back in."""
         earlier = {each.serial for each in self.issued(name) if each.signed.public_key() == key}
-        if earlier & (self._revoked_serials() | {each.serial for each in self.superseded(name)}):
+        if earlier & (self.revoked_serials() | {each.serial for each in self.superseded(name)}):
             raise BadInputError(
                 f"That request is an old one, for a key of {name} that has since been revoked or "
                 f"replaced. Have {name} run `splitledger certificate request KIT --used-kit`, and "
@@ -207,13 +225,73 @@ class Authorities:
 
     def in_force(self) -> dict[str, list[Certificate]]:
         """Each holder's certificates that are not revoked, though they may have expired."""
-        revoked = self._revoked_serials()
+        revoked = self.revoked_serials()
         return {
             name: [each for each in self.issued(name) if each.serial not in revoked]
             for name in self.holders()
         }
 
-    def _revoked_serials(self) -> set[int]:
+    @property
+    def renew_for_days(self) -> int:
+        path = self._folder / "renew-for-days"
+        text = path.read_bytes().strip() if path.exists() else b"%d" % RENEW_FOR_DAYS
+        if not (text.isdigit() and len(text) <= 4):
+            raise BadInputError(f"{path} is damaged. Run `splitledger provision` again.")
+        return int(text)
+
+    def allow_renewals(self, for_days: int) -> None:
+        write_private(self._folder / "renew-for-days", b"%d\n" % for_days)
+
+    def note_in_use(self, shown: Certificate) -> None:
+        """It also records a later certificate than the folder has, as in an old copy of it."""
+        if not (issued := self.issued(shown.name)):
+            return
+        is_known = any(each.serial == shown.serial for each in issued)
+        if not is_known and shown.signed_at > issued[-1].signed_at:
+            write_private(self._record(shown.name, len(issued)), shown.pem)
+            issued.append(shown)
+        for number, each in enumerate(issued):
+            if each.serial == shown.serial:
+                self._mark(shown.name, number, "used")
+
+    def may_be_in_use(self, name: str) -> list[Certificate]:
+        """Returns the unrevoked ones, from the last that the node is known to have installed."""
+        revoked, issued = self.revoked_serials(), self.issued(name)
+        in_force = [number for number, each in enumerate(issued) if each.serial not in revoked]
+        last = max((n for n in in_force if self._record(name, n, "used").exists()), default=0)
+        return [issued[number] for number in in_force if number >= last]
+
+    def awaited_renewals(self) -> list[Certificate]:
+        """Returns those that have been signed for a running node, which may still ask for them."""
+        pairs = (certificates[-2:] for certificates in self.in_force().values())
+        replaced = (pair for pair in pairs if len(pair) == 2 and not pair[0].has_expired)
+        return [new for _, new in replaced if new.is_self_renewed]
+
+    def note_dispute(self, asker: Certificate) -> None:
+        """It is about that certificate's renewals too, but about none that a person signed."""
+        issued = self.issued(asker.name)
+        first = [each.serial for each in issued].index(asker.serial)
+        line = itertools.takewhile(
+            lambda each: each.is_self_renewed or each.key == asker.key, issued[first:]
+        )
+        self._mark(asker.name, first + len([*line]) - 1, "disputed")
+
+    def is_disputed(self, name: str) -> bool:
+        """A dispute lasts until every certificate that it is about is revoked or has expired."""
+        issued = self.issued(name)
+        marks = (n + 1 for n in range(len(issued)) if self._record(name, n, "disputed").exists())
+        doubted = (each for each in issued[: max(marks, default=0)] if not each.has_expired)
+        return any(each.serial not in self.revoked_serials() for each in doubted)
+
+    def _mark(self, name: str, number: int, mark: str) -> None:
+        if not (path := self._record(name, number, mark)).exists():
+            write_private(path, b"")
+
+    @property
+    def expires(self) -> datetime.datetime:
+        return min(self._certificate(kind).expires for kind in ("core", "edge"))
+
+    def revoked_serials(self) -> set[int]:
         signed = self.revoked()
         lists = map(x509.load_der_x509_crl, (signed.core, signed.edge))
         return {entry.serial_number for each in lists for entry in each}
@@ -225,8 +303,8 @@ class Authorities:
             found.append(Certificate.read(path))
         return found
 
-    def _record(self, name: str, number: int) -> Path:
-        return self._folder / "issued" / f"{name}.{number}.pem"
+    def _record(self, name: str, number: int, ending: str = "pem") -> Path:
+        return self._folder / "issued" / f"{name}.{number}.{ending}"
 
     def _certificate(self, kind: str) -> Certificate:
         return Certificate.read(self._folder / f"{kind}.pem")
@@ -292,7 +370,7 @@ def _draft(
         .issuer_name(issuer)
         .public_key(key)
         .serial_number(1 + secrets.randbits(127))
-        .not_valid_before(utc_now() - _BACKDATED)
+        .not_valid_before(utc_now() - BACKDATED)
         .not_valid_after(utc_now() + datetime.timedelta(days=days))
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
     )

@@ -15,6 +15,8 @@ from splitledger.errors import BadInputError
 
 PEM = serialization.Encoding.PEM
 NOTICE = datetime.timedelta(days=30)  # a node warns for this long that its certificate will expire
+BACKDATED = datetime.timedelta(days=30)  # a clock that is behind must not lock a node out
+_RENEWAL = datetime.timedelta(days=90)  # a node asks for so long, or for half of a shorter life
 
 
 @dataclass(frozen=True)
@@ -77,6 +79,33 @@ class Certificate:
         return self.expires <= utc_now() + NOTICE
 
     @property
+    def signed_at(self) -> datetime.datetime:
+        return self.signed.not_valid_before_utc + BACKDATED
+
+    @property
+    def life(self) -> datetime.timedelta:
+        return self.expires - self.signed_at
+
+    @property
+    def renews_from(self) -> datetime.datetime:
+        return self.expires - min(_RENEWAL, self.life / 2)
+
+    @property
+    def is_due(self) -> bool:
+        return self.renews_from <= utc_now() < self.expires
+
+    @property
+    def is_self_renewed(self) -> bool:
+        """Whether it was signed on the word of an earlier key, and not of a person."""
+        return bool(self.signed.subject.get_attributes_for_oid(NameOID.DN_QUALIFIER))
+
+    @property
+    def enrolled(self) -> datetime.datetime:
+        """When a person signed it, or the certificate that its renewals began with."""
+        said = self.signed.subject.get_attributes_for_oid(NameOID.DN_QUALIFIER)
+        return datetime.datetime.fromisoformat(str(said[0].value)) if said else self.signed_at
+
+    @property
     def is_early(self) -> bool:
         """Not valid yet, which means that this machine's clock is behind."""
         return utc_now() < self.signed.not_valid_before_utc
@@ -86,8 +115,10 @@ def utc_now() -> datetime.datetime:
     return datetime.datetime.now(datetime.UTC)
 
 
-def subject(name: str, role: str) -> x509.Name:
+def subject(name: str, role: str, enrolled: datetime.datetime | None = None) -> x509.Name:
+    """Only a certificate that its node has renewed says when that node was `enrolled`."""
     parts = {NameOID.ORGANIZATIONAL_UNIT_NAME: role, NameOID.COMMON_NAME: name}
+    parts |= {NameOID.DN_QUALIFIER: enrolled.isoformat()} if enrolled else {}
     return x509.Name([x509.NameAttribute(*part) for part in parts.items()])
 
 

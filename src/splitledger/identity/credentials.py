@@ -3,6 +3,7 @@
 A certificate carries the node's name, and the name begins with its role. A node makes its own key
 and a *request*, the operator's authorities sign that (see `authorities.py`), and the node installs
 the certificate. To renew is to do the same again: the old key serves until the new one is signed.
+A running node does that by itself: see `renewals.py`.
 
 A node is enrolled once. Each job after the first has a folder of credentials too, for what belongs
 to that job alone, with a file that leads to the enrolment's folder for the rest.
@@ -20,7 +21,7 @@ from typing import Any
 
 import msgspec
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
@@ -36,6 +37,7 @@ from splitledger.storage.files import files_in, make_folder, sync_folder, write_
 
 CORE_ROLES = ("trunk", "ledger")  # those that the core authority signs
 SECRET_BYTES = 32
+_UNREADABLE = ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion
 _JOINED = "joined"
 _TRIAL = "trial"
 RENEW = (
@@ -87,6 +89,10 @@ class Credentials:
     def next_key(self) -> Path:
         """The key that the last request was made for, until its certificate is installed."""
         return self.enrolment / "next-key.pem"
+
+    def renewal_key(self, own: Certificate) -> Path:
+        """The key with which the node itself asks to replace that certificate."""
+        return self.enrolment / f"next-key-after-{own.serial:x}.pem"
 
     @property
     def certificate(self) -> Path:
@@ -242,10 +248,22 @@ class Credentials:
     def _earlier_keys(self) -> list[Path]:
         return files_in(self.enrolment, "next-key-*.pem")
 
+    def _authority_of(self, certificate: Certificate) -> Path:
+        is_core = role_of(certificate.name) in CORE_ROLES
+        return self.core_authority if is_core else self.edge_authority
+
+    def of_the_alliance(self, content: bytes) -> Certificate | None:
+        """Reads a node's certificate from a message, if the right authority has signed it."""
+        with contextlib.suppress(*_UNREADABLE):
+            found = Certificate.from_der(content)
+            authority = Certificate.read(self._authority_of(found))
+            found.signed.verify_directly_issued_by(authority.signed)
+            return None if found.signed.subject == authority.signed.subject else found
+        return None
+
     def key_of(self, certificate: Certificate) -> Path:
         """The file with the certificate's key. Raises if it is another alliance's or node's."""
-        is_core = role_of(certificate.name) in CORE_ROLES
-        authority = self.core_authority if is_core else self.edge_authority
+        authority = self._authority_of(certificate)
         try:
             certificate.signed.verify_directly_issued_by(Certificate.read(authority).signed)
         except (ValueError, InvalidSignature):

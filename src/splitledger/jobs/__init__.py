@@ -41,5 +41,6 @@ For the commands:
     newcomers.py        how a hospital joins a job that is running
     moving.py           how a hospital hands over to a new machine
     drop.py             how a hospital drops patients
+    renewing.py         how the operator signs the nodes' own renewals
     leaving.py          how a trunk server leaves all the jobs
 """

@@ -30,14 +30,17 @@ from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import (
     AskEarlier,
     AskQueue,
+    AskRenewal,
     AskRevoked,
     Done,
     FetchCode,
     LookAround,
     QueueNews,
+    Renewed,
     Revoked,
     StoreCode,
     Surroundings,
+    SwapRenewals,
 )
 from splitledger.protocol.notices import (
     Answer,
@@ -55,7 +58,8 @@ from splitledger.transport.network import TlsNetwork
 log = logging.getLogger(__name__)
 
 _LONGEST_S = 60.0  # of a conversation that carries no code
-Opening = AskQueue | AskRevoked | AskEarlier | FetchCode | StoreCode | LookAround | Notice
+_OfTheCore = AskEarlier | StoreCode | LookAround | SwapRenewals
+Opening = AskQueue | AskRevoked | AskRenewal | FetchCode | Notice | _OfTheCore
 
 
 class Contacts(contextlib.ExitStack):
@@ -234,6 +238,10 @@ class Contacts(contextlib.ExitStack):
         async with self.opened(server, AskRevoked(can_run=self.network.trust.can_run())) as channel:
             return await channel.receive(Revoked)
 
+    async def renewal(self, server: str, request: AskRenewal) -> Renewed:
+        async with self.opened(server, request) as channel:
+            return await channel.receive(Renewed)
+
     async def surroundings(self, server: str) -> Surroundings:
         async with self.opened(server, LookAround()) as channel:
             return await channel.receive(Surroundings)
@@ -313,9 +321,9 @@ class Contacts(contextlib.ExitStack):
             yield channel
 
 
-def _outgoing(opening: Opening) -> AskQueue | AskRevoked | FetchCode | SiteNotice:
+def _outgoing(opening: Opening) -> AskQueue | AskRevoked | AskRenewal | FetchCode | SiteNotice:
     if isinstance(opening, Notice):
         assert isinstance(opening.statement, SiteStatement)
         return SiteNotice(opening.statement, opening.certificate, opening.proof)
-    assert not isinstance(opening, StoreCode | AskEarlier | LookAround)
+    assert not isinstance(opening, _OfTheCore)
     return opening

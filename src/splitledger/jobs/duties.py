@@ -36,6 +36,7 @@ from splitledger.outcomes import Flag, Notes, Outcome, outcome_of
 from splitledger.protocol.notices import Inheritance
 from splitledger.protocol.queue import Queued
 from splitledger.storage.ownership import has_an_unknown_owner
+from splitledger.transport.renewals import keep_renewing
 from splitledger.transport.upkeep import keep_up
 
 log = logging.getLogger(__name__)
@@ -99,6 +100,7 @@ class Node:
             await race(*map(self._keep_doing, self._chores()))
 
         through = contacts.revoked if self._role == "hospital" else None
+        beside += (keep_renewing(contacts.network, self._copy.credentials, contacts.renewal),)
         try:
             with self._waits.on(self._describe_repairs), self._waits.on(self._describe_leftovers):
                 await race(once_started(), keep_up(contacts.network, self._waits, through), *beside)

@@ -81,6 +81,7 @@ def provision(
     new = [name for name in names if not folder.kit(name).job_file.exists()]
     zones = zones_for(folder, alliance.zone_by_node)
     authorities = Authorities.found(folder.authorities)
+    authorities.allow_renewals(alliance.renew_for_days)
     if code:
         write_whole(folder.code_digest, f"{code}\n".encode())
     for name, kit in {OPERATOR: folder, **{name: folder.kit(name) for name in names}}.items():

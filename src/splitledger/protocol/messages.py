@@ -42,7 +42,15 @@ from splitledger.protocol.entries import (
     Tagged,
 )
 from splitledger.protocol.generations import Generation
-from splitledger.protocol.notices import Answer, Notice, RunId, ServerName, SiteNotice
+from splitledger.protocol.notices import (
+    Answer,
+    Certificate,
+    Notice,
+    Proof,
+    RunId,
+    ServerName,
+    SiteNotice,
+)
 from splitledger.protocol.release import NUMBERS, Release
 from splitledger.protocol.roster import Roster
 from splitledger.protocol.snapshots import Snapshot
@@ -609,6 +617,33 @@ class Revoked(Tagged, frozen=True):
     switch: Annotated[bytes, msgspec.Meta(max_length=MOST_ORDER_BYTES)] = b""  # the last order
 
 
+# Between any node and a trunk server's `serve`: see `identity/renewals.py`.
+
+
+class AskRenewal(Tagged, frozen=True):
+    """Asks for a certificate for a new key. The answer is `Renewed`."""
+
+    serial: Annotated[bytes, msgspec.Meta(min_length=20, max_length=20)]  # of the present one
+    key: Annotated[bytes, msgspec.Meta(min_length=65, max_length=65)]  # the new public key
+    proof: Proof  # of both, by the present key
+    next_proof: Proof  # likewise, by the new key
+
+
+class Renewed(Tagged, frozen=True):
+    certificate: Certificate = b""  # unless the operator has yet to sign it
+
+
+class SwapRenewals(Tagged, frozen=True):
+    """An operator leaves the certificates that their nodes may lack. See `HeldRenewals`."""
+
+    certificates: list[Certificate]
+
+
+class HeldRenewals(Tagged, frozen=True):
+    requests: list[AskRenewal]
+    shown: list[bytes]  # all the certificates that the server has been shown since it started
+
+
 # From anyone's `preflight` to a trunk server.
 
 PROBE_PIECE_BYTES = 1 << 18
@@ -865,6 +900,10 @@ Message = (
     | AskRevoked
     | SwapRevoked
     | Revoked
+    | AskRenewal
+    | Renewed
+    | SwapRenewals
+    | HeldRenewals
     | Probe
     | Terms
     | Notice

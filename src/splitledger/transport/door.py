@@ -22,12 +22,13 @@ from splitledger.concurrency import now_s, race
 from splitledger.config.node import role_of
 from splitledger.config.timing import HERE_S, RETRY_AT_ONCE_S, RETRY_SOON_S
 from splitledger.identity.credentials import Credentials
-from splitledger.protocol.messages import Departures, OtherJob
-from splitledger.protocol.ports import Handler, LinkError
+from splitledger.protocol.messages import AskRenewal, Departures, Message, OtherJob, SwapRenewals
+from splitledger.protocol.ports import Channel, Handler, LinkError
 from splitledger.protocol.release import QUEUE, job_in
 from splitledger.protocol.sightings import Roll, has_stopped
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.network import TlsNetwork
+from splitledger.transport.renewals import RenewalRelay
 from splitledger.transport.routes import until_readable
 from splitledger.transport.visits import Visit
 
@@ -155,7 +156,15 @@ class Door(TlsNetwork):
         Callers of other wires are turned away here, and the roll tells every job of them.
         """
         self._inboxes, self._open_job = Inboxes(inboxes), open_job
-        await race(self.serve(handler), self._inboxes.keep_open())
+        relay = RenewalRelay(self._credentials, self.trust.revocations)
+
+        async def answer(channel: Channel, opening: Message) -> None:
+            if isinstance(opening, AskRenewal | SwapRenewals):
+                await relay.answer(channel, opening)
+            else:
+                await handler(channel, opening)
+
+        await race(self.serve(answer), self._inboxes.keep_open())
 
     async def _take(self, plain: socket.socket, address: str, handler: Handler) -> None:
         with plain, contextlib.suppress(OSError):

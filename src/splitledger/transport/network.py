@@ -134,7 +134,7 @@ class TlsNetwork:
         self._sockets = weakref.WeakKeyDictionary[
             TlsChannel, socket.socket
         ]()  # that it has dialled
-        self._swept_s = -math.inf
+        self._swept_s, self._closings = -math.inf, 0
         self._crowding = Crowding(self._idle, self._routes.connect) if proxy else None
         self._takes_orders = takes_orders
         self._swapping, self._swapped_s = asyncio.Lock(), -math.inf
@@ -176,7 +176,7 @@ class TlsNetwork:
         if peer not in self._servers:
             raise LinkError(f"no address is known for {peer}")
         self._valve.look()
-        reused = self._reuse(peer, purpose)
+        reused, closings = self._reuse(peer, purpose), self._closings
         channel, way = (reused, purpose) if reused else await self._connect_somehow(peer, purpose)
         try:
             with channel.conversation(is_opened=False):
@@ -192,7 +192,7 @@ class TlsNetwork:
         # A worn one is not used again, but closing it now could lose the end of its last frame.
         # Nor is a bypass used again, or it would outlast the cut.
         idle = self._idle[peer, "worn" if channel.is_worn else purpose]
-        if way == purpose and len(idle) < _MAX_IDLE:
+        if way == purpose and len(idle) < _MAX_IDLE and closings == self._closings:
             idle.append((channel, now_s()))
         else:
             channel.close()
@@ -241,6 +241,8 @@ class TlsNetwork:
         revocations.read_again()
 
     def close(self) -> None:
+        """A connection that is in use is closed after its conversation. It can still dial anew."""
+        self._closings += 1
         for peer in self._servers:
             self._close_idle(peer)
 

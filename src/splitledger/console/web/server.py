@@ -26,6 +26,7 @@ from aiohttp.typedefs import Handler
 
 from splitledger.concurrency import now_s
 from splitledger.config.node import split_address
+from splitledger.console import certificates
 from splitledger.console.web.following import Following
 from splitledger.console.web.metrics import exposition
 from splitledger.console.web.overview import Overview
@@ -156,6 +157,7 @@ class _Routes:
             stored.append(await asyncio.to_thread(Store(folder.console).overview_json))
         overviews = [msgspec.json.decode(each, type=Overview) for each in stored if each]
         body = await asyncio.to_thread(exposition, *overviews)
+        body += await asyncio.to_thread(certificates.exposition, self._following.home)
         return web.Response(body=body, headers={"Content-Type": "text/plain; version=0.0.4"})
 
     async def _sheet(self, request: web.Request) -> web.Response:

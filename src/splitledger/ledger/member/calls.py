@@ -24,6 +24,7 @@ from splitledger.protocol.messages import Addresses
 from splitledger.protocol.release import QUEUE
 from splitledger.storage.files import make_folder, write_durably
 from splitledger.transport.network import TlsNetwork
+from splitledger.transport.renewals import keep_renewing
 from splitledger.transport.trust import Trust
 from splitledger.transport.tunnels import keep_offering
 from splitledger.transport.upkeep import watch
@@ -72,8 +73,13 @@ class Calls:
                 calls = itertools.starmap(call, called.items())
                 await race(changed.until(lambda: wanted != called), *calls)  # noqa: B023
 
-        noting = [self._keep_noting_servers()] if queue else []
-        await race(call_all(), watch(self._network(""), Waits()), *noting)
+        chores = [call_all(), watch(self._network(""), Waits())]
+        if queue:
+            chores += (
+                self._keep_noting_servers(),
+                keep_renewing(self._network(QUEUE), self._credentials),
+            )
+        await race(*chores)
 
     def _network(self, label: str) -> TlsNetwork:
         if label not in self._networks:
