@@ -142,6 +142,7 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 |---|---|---|
 | [Reading](reading.md) | to treat activations as patient data | trusting the U shape to hide them |
 | [Egress](egress.md) | one way out, with a sealed record | syncing every line of it, or none |
+| [Segments of the egress record](egress-segments.md) | cuts in one chain, with an index | a header in each file; renaming before creating |
 | [Syncing the egress record](egress-syncs.md) | every line, before its message leaves | only the payloads' lines; writing ahead what may be sent |
 | [Label protection](label-protection.md) | randomised response, fitted by likelihood | noise on the gradient; secret heads; a second head |
 | [Consent to unprotected labels](consent-to-unprotected-labels.md) | the site's own records decide | a warning; the job's word that it is old |

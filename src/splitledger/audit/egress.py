@@ -2,8 +2,9 @@
 
 import collections
 import contextlib
+import datetime
 import itertools
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -17,15 +18,19 @@ from splitledger.config.node import NodeConfig, load_node, role_of
 from splitledger.errors import BadInputError
 from splitledger.hospital.egress import Line, TornError, is_begun, read_record
 from splitledger.hospital.gate import runs_with_traces
+from splitledger.hospital.segments import End, Segment
 from splitledger.hospital.traffic import Parts
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import Saved
 from splitledger.protocol.ports import PART, DamagedError, HistoryLine
 from splitledger.storage.files import files_in
+from splitledger.whole_files import files_under
 
 _ACTIVATIONS = "Activations"
 _BETWEEN_SEALS = "."
 _BETWEEN_JOBS, _AFTER_JOB = "+", ":"
+
+Archives = dict[str, list[Path]]  # their files, by name
 
 
 @dataclass
@@ -62,8 +67,11 @@ class Summary:
             total.size_bytes += size_bytes - before
 
 
-def summarise_all(place: Path, seal: str | None) -> dict[str, Summary]:
+def summarise_all(
+    place: Path, seal: str | None, archives: Sequence[Path] = ()
+) -> dict[str, Summary]:
     """Of a hospital's kit or node file, or of every hospital in a run's folder."""
+    archived = _files_of(archives)
     if seal is not None and not seal.strip(_BETWEEN_SEALS):
         raise BadInputError("`--seal` is empty. Give the seal that an earlier `egress` printed.")
     files, log = [place], None
@@ -80,26 +88,41 @@ def summarise_all(place: Path, seal: str | None) -> dict[str, Summary]:
     summaries = {node.name: Summary() for node in nodes}
     with not_hiding(lambda: (words for each in summaries.values() for words in each.problems)):
         for node in nodes:
-            _sum_up_kit(summaries[node.name], node, log, seal or "")
+            _sum_up_kit(summaries[node.name], node, log, seal or "", archived)
     for name, account in log.state.accounts.items() if log and not seal else ():
         if account.incarnation and name not in summaries:
             summaries[name] = Summary(unchecked=[f"its record, as {place} does not hold its kit"])
     return summaries
 
 
-def _sum_up_kit(summary: Summary, node: NodeConfig, log: Log | None, seal: str) -> None:
+def _files_of(archives: Sequence[Path]) -> Archives:
+    found = collections.defaultdict[str, list[Path]](list)
+    for folder in archives:
+        if not folder.is_dir():
+            raise BadInputError(
+                f"`--archive`: {folder} is not a folder. Name one that has the files from a "
+                "folder egress/sealed."
+            )
+        for path in filter(Path.is_file, files_under(folder, "*")):
+            found[path.name].append(path)
+    return found
+
+
+def _sum_up_kit(
+    summary: Summary, node: NodeConfig, log: Log | None, seal: str, archived: Archives
+) -> None:
     """Each later job has records of its own, in its folder."""
     trained = runs_with_traces(Credentials(Path(node.credentials)))  # first, as a job may begin
     own, *others = seal.split(_BETWEEN_JOBS)
     sought = {run: seals for run, _, seals in (each.partition(_AFTER_JOB) for each in others)}
-    summary.seal = _sum_up(summary, node, log, own)
+    summary.seal = _sum_up(summary, node, log, own, archived)
     if not is_begun(node.egress_path):
         _judge_absence(node, log, summary)
     elif log and not log.rows:
         summary.unchecked.append("whether it has every saved step, as no trunk server has a log")
     recorded = {node.run}
     for job in _later_jobs(node):
-        if seals := _sum_up(summary, job, None, sought.pop(job.run, "")):
+        if seals := _sum_up(summary, job, None, sought.pop(job.run, ""), archived):
             summary.seal += f"{_BETWEEN_JOBS}{job.run}{_AFTER_JOB}{seals}"
         if is_begun(job.egress_path):
             recorded.add(job.run)
@@ -128,7 +151,9 @@ def _saved_in_history(node: NodeConfig) -> set[str]:
     return steps
 
 
-def _sum_up(summary: Summary, node: NodeConfig, log: Log | None, seal: str) -> str:
+def _sum_up(
+    summary: Summary, node: NodeConfig, log: Log | None, seal: str, archived: Archives
+) -> str:
     """Returns the last seals of one job's records.
 
     The `log`, the history and a `seal` noted earlier each show if a whole record has been replaced.
@@ -141,32 +166,58 @@ def _sum_up(summary: Summary, node: NodeConfig, log: Log | None, seal: str) -> s
     sought = seal.split(_BETWEEN_SEALS, len(paths) - 1)
     saves = (saved.save for saved in log.facts(Saved)) if log else ()
     unseen = {(s.step.id.local_text, s.server) for s in saves if s.step.id.hospital == node.name}
-    last_seals = []
+    last_seals, absent = [], {path: list[Segment]() for path in paths}
     for path, unfound in itertools.zip_longest(paths, sought):
-        last_seals.append("")
+        last = End()
         summary.parts = Parts()  # as each job numbers its steps anew
-        for line in _lines_of(path, secret, summary):
+        for line in _lines_of(path, secret, summary, archived, absent[path]):
             summary.add_up(line)
-            last_seals[-1] = line.end.seal.decode()
-            unfound = None if unfound == last_seals[-1] else unfound
+            last = line.end
+            unfound = None if unfound == last.seal.decode() else unfound
             if path == node.egress_path:
                 summary.first, summary.last = summary.first or line.time, line.time
                 if line.departure.kind == _ACTIVATIONS:
                     unseen.discard((line.departure.step, line.departure.peer))
                     told.discard(line.departure.step)
-        if unfound:
+        ends = [each.end.seal.decode() for each in absent[path]]
+        last_seals.append(max([last, *(each.end for each in absent[path])]).seal.decode())
+        summary.unchecked += _describe_absent(path, absent[path])
+        if unfound and ends and unfound not in ends:
+            summary.unchecked.append(f"whether an absent segment of {path} has the seal {unfound}")
+        elif unfound and not ends:
             summary.problems.append(f"no line of {path} has the seal {unfound}")
     if lacking := told | {step for step, _ in unseen}:
-        summary.problems.append(
-            f"the record lacks {len(lacking)} saved step(s), such as {min(lacking)}, in "
-            f"{node.egress_path}"
-        )
+        steps = f"{len(lacking)} saved step(s), such as {min(lacking)}"
+        if absent[node.egress_path]:
+            summary.unchecked.append(f"whether an absent segment has {steps}")
+        else:
+            summary.problems.append(f"the record lacks {steps}, in {node.egress_path}")
     return _BETWEEN_SEALS.join(last_seals).rstrip(_BETWEEN_SEALS)
 
 
-def _lines_of(path: Path, secret: bytes, summary: Summary) -> Iterator[Line]:
+def _describe_absent(path: Path, absent: list[Segment]) -> Iterator[str]:
+    """One line for each stretch of them, as years of segments may be in an archive."""
+    for _, numbered in itertools.groupby(enumerate(absent), lambda pair: pair[1].number - pair[0]):
+        stretch = [segment for _, segment in numbered]
+        first, last = stretch[0], stretch[-1]
+        names = dict.fromkeys(each.path_beside(path).name for each in (first, last))
+        yield (
+            f"{last.end.size_bytes - first.start.size_bytes:,} bytes of {path}, up to "
+            f"{datetime.datetime.fromtimestamp(last.sealed_s):%Y-%m-%d %H:%M:%S}, which the totals "
+            f"leave out. Give `--archive` the folder that has {' to '.join(names)}"
+        )
+
+
+def _lines_of(
+    path: Path, secret: bytes, summary: Summary, archived: Archives, absent: list[Segment]
+) -> Iterator[Line]:
+    def note_absent(segment: Segment) -> None:
+        absent.append(segment)
+        summary.parts = Parts()  # as the rest of a message may be in it
+
     try:
-        yield from read_record(path, secret) if is_begun(path) else ()
+        if is_begun(path):
+            yield from read_record(path, secret, lambda name: archived.get(name, ()), note_absent)
     except TornError as error:
         summary.unchecked.append(str(error))
     except DamagedError as error:

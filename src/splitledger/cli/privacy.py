@@ -161,6 +161,10 @@ def egress(
             help="Also check that the record still contains this seal, from an earlier check."
         ),
     ] = None,
+    archives: Annotated[
+        list[Path] | None,
+        typer.Option("--archive", help="Also check the segments in this folder.", metavar="FOLDER"),
+    ] = None,
     as_json: AsJson = False,
 ) -> None:
     """Verify and summarise the record of every message that has left a hospital."""
@@ -168,7 +172,7 @@ def egress(
     from splitledger.console.terminal.egress import describe
 
     with checking():
-        summaries = summarise_all(place, seal)
+        summaries = summarise_all(place, seal, archives or ())
     if as_json:
         print(msgspec.json.encode(summaries).decode())
     else:

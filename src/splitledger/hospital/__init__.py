@@ -6,7 +6,7 @@
   `lanes.py` opens the connections on which its large payloads travel.
 * Steps that keep failing: `refusals.py` says why, and `overruns.py` deals with a short lease.
 * All that leaves: `boundary.py` checks its form, `gate.py` decides whether it may leave, with
-  `label_consent.py` and `origins.py`, and `egress.py` records it.
+  `label_consent.py` and `origins.py`, and `egress.py` and `segments.py` record it.
 * `limiting.py` holds it to its hours.
 * What it knows: `state.py`, which `store.py` keeps on disk and `rebuilding.py` computes again.
   `mirror.py` keeps a second copy, also of `job_records.py`, and says what may be pruned.

@@ -10,8 +10,9 @@ import contextvars
 import os
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Literal, get_args
+from typing import BinaryIO, Literal, get_args
 
+from splitledger.hospital.segments import read_index, start_after
 from splitledger.protocol.ports import PART, Departure
 
 # "other" is a pass that times a link or checks a run, or any that release 0.4.0 made beside steps.
@@ -70,19 +71,32 @@ class SentBytes:
         self._read_bytes, self._sums, self._parts = 0, dict.fromkeys(PURPOSES, 0), Parts()
 
     def by_purpose(self) -> dict[str, int] | None:
-        """Returns None if the record cannot be read. It blocks, but reads no line twice."""
+        """Returns None if any of the record is unreadable. It blocks, but reads no line twice."""
         try:
+            segments = read_index(self._record, None)
             with self._record.open("rb") as file:
-                if os.fstat(file.fileno()).st_size < self._read_bytes:  # a new one was begun
-                    self._begin()
-                file.seek(self._read_bytes)
-                while (line := file.readline()).endswith(b"\n"):
-                    self._read_bytes += len(line)
-                    with contextlib.suppress(ValueError):  # `splitledger egress` reports damage
-                        self._add(line.decode())
+                if segments != read_index(self._record, None):  # it is being sealed
+                    return self.by_purpose()
+                if segments and segments[-1].is_in(file.fileno()):
+                    segments.pop()
+                start_bytes = start_after(segments).size_bytes
+                if start_bytes + os.fstat(file.fileno()).st_size < self._read_bytes:
+                    self._begin()  # as a new record was begun
+                for segment in (e for e in segments if e.end.size_bytes > self._read_bytes):
+                    with segment.path_beside(self._record).open("rb") as sealed:
+                        self._read(sealed, segment.start.size_bytes)
+                self._read(file, start_bytes)
         except OSError:
             return None
         return dict(self._sums)
+
+    def _read(self, file: BinaryIO, start_bytes: int) -> None:
+        self._read_bytes = max(self._read_bytes, start_bytes)
+        file.seek(self._read_bytes - start_bytes)
+        while (line := file.readline()).endswith(b"\n"):
+            self._read_bytes += len(line)
+            with contextlib.suppress(ValueError):  # `splitledger egress` reports damage
+                self._add(line.decode())
 
     def _add(self, line: str) -> None:
         _, peer, kind, step, size, _, *named, _ = line.split()
