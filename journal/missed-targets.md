@@ -17,6 +17,7 @@ We set these targets for this release or an earlier release, and did not reach t
 | A hospital that sends very slowly delays no other hospital by more than 2 s. | This holds, also for several such hospitals, unless [many become slow at the same moment](../docs/reference/known-issues.md#known-issues). With two servers that have memory for two steps each, three hospitals on 10 Mbit/s lengthened the longest gap of a fourth from 0.5 s to 1.1 s. |
 | A trunk server uses at most 25% more memory than its budget, beyond its size when idle. | This holds for the built-in network with a budget of 128 MiB or more. It does not hold for a smaller budget. With a large trunk, a budget for which it would not hold is refused. |
 | The estimate of a hospital's disk use is within 30% of the real use. | One hospital used 9 MiB, where the estimate was 6 MiB. |
+| An idle node takes under 1% of a core. | Between jobs, [a hospital does, and a server only with few hospitals](idle-nodes.md). etcd alone takes 1.1% to 1.5%. In a paused job, only a hospital does. |
 | After a loss beyond the fault model, the run stops with a clear error. | `run` stops if all trunk servers lose the log. On separate machines the servers wait for a disk to return, and `status` says why. |
 | Scans can be protected from the trunk servers. | The noise that we offer [does not prevent their reconstruction](../docs/explanation/privacy.md#can-scans-be-reconstructed). |
 | With `label_epsilon = 2`, the smallest hospital does better than by training alone. | This holds for the whole main job in simulation, but [not for PneumoniaMNIST](label-protection.md). |

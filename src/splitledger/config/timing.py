@@ -17,6 +17,10 @@ RETRY_S = 0.1
 RETRY_REJECTED_S = 1.0  # after a server has rejected this node's certificate
 LOOK_S = 0.5  # at what changes seldom
 
+# A node between jobs: see `transport/resting.py`.
+REST_AFTER_S = 30.0
+REST_TICK_S = 2.5  # just over `CORE_REVOCATIONS_EVERY_S`, so a revocation travels as fast
+
 # A state folder, and a disk that is filling.
 FOLDER_LOCK_S = 2.0  # for the process that had the folder to end
 ROOM_EVERY_S = 10.0
@@ -126,6 +130,7 @@ REVOKING_APART_S = 8.0  # members start afresh one after another, so that three 
 CHECK_IN_EVERY_S = 2.0  # a member tells a server what it waits for
 NOTE_REACHED_EVERY_S = 5.0
 CHECK_OWN_LOG_EVERY_S = 30.0
+CHECK_OWN_LOG_AT_REST_S = 600.0  # as it then gains only probes, which make the check dearer
 
 # The queue of jobs.
 QUEUE_HOLD_S = 15.0  # a node is told that the queue has not changed after this long

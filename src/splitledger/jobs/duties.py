@@ -24,6 +24,7 @@ from splitledger.config.timing import (
     QUEUE_LOOK_S,
     REFILL_AFTER_S,
     REFILL_TURN_S,
+    REST_TICK_S,
 )
 from splitledger.errors import BadInputError, is_passing
 from splitledger.identity.credentials import Credentials
@@ -37,6 +38,7 @@ from splitledger.protocol.notices import Inheritance
 from splitledger.protocol.queue import Queued
 from splitledger.storage.ownership import has_an_unknown_owner
 from splitledger.transport.renewals import keep_renewing
+from splitledger.transport.resting import doze, stir
 from splitledger.transport.upkeep import keep_up
 
 log = logging.getLogger(__name__)
@@ -100,7 +102,8 @@ class Node:
             await race(*map(self._keep_doing, self._chores()))
 
         through = contacts.revoked if self._role == "hospital" else None
-        beside += (keep_renewing(contacts.network, self._copy.credentials, contacts.renewal),)
+        renewing = keep_renewing(contacts.network, self._copy.credentials, contacts.renewal)
+        beside += renewing, self._keep_doing(self._stir_while_busy)
         try:
             with self._waits.on(self._describe_repairs), self._waits.on(self._describe_leftovers):
                 await race(once_started(), keep_up(contacts.network, self._waits, through), *beside)
@@ -154,7 +157,17 @@ class Node:
                 if not (isinstance(error, OSError | BadInputError) or is_passing(error)):
                     raise
                 self._tell(chore.__name__, f"waits for a temporary error to pass: {error}")
-            await asyncio.sleep(QUEUE_LOOK_S)
+            await doze(QUEUE_LOOK_S)
+
+    async def _stir_while_busy(self) -> None:
+        """It rests only while the queue stands still, and it neither runs nor awaits a job."""
+        copy = self._copy
+        while True:
+            chain = copy.chain
+            has_news = await copy.changed.until(lambda: copy.chain != chain, REST_TICK_S)  # noqa: B023
+            has_work = copy.queue.open or copy.queue.in_line or self._children
+            if has_news or has_work or self._waits.describe(at_once=True):
+                stir()
 
     def _tell(self, matter: str, words: str) -> None:
         if self._told.get(matter) != words:

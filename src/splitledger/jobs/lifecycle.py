@@ -23,6 +23,7 @@ from splitledger.protocol.messages import Done, Propose, Status
 from splitledger.protocol.notices import Open
 from splitledger.protocol.queue import Queued
 from splitledger.transport.bypass import Bypass
+from splitledger.transport.resting import doze
 from splitledger.trunk.log.reader import TRIM_ENTRIES
 
 log = logging.getLogger(__name__)
@@ -56,7 +57,7 @@ class JobLifecycle:
                     turns[attempt] += 1
                 if job := self._next_job():
                     await self._follower.say(Open(job.run, job.attempt, job.turn + 1))
-                await asyncio.sleep(QUEUE_LOOK_S)
+                await doze(QUEUE_LOOK_S)
         finally:
             await stop(*watches.values())
 

@@ -26,6 +26,7 @@ from splitledger.config.timing import (
     GIVE_UP_S,
     LOOK_S,
     QUEUE_GOSSIP_S,
+    REST_TICK_S,
     RETRY_S,
     TRIM_EVERY_S,
 )
@@ -56,6 +57,7 @@ from splitledger.protocol.steps import MOST_NUMBER
 from splitledger.protocol.turns import ADDED, ARCHIVED, TAIL, TRIMMED, Turn, labelled, unlabelled
 from splitledger.storage.files import insist
 from splitledger.storage.queue_log import Bookmark
+from splitledger.transport.resting import doze, is_resting
 from splitledger.trunk.log import reader
 from splitledger.trunk.log.upgrades import Upgrades, first_for_a_later_release
 
@@ -245,7 +247,7 @@ class QueueFollower:
         while True:
             self.is_in_touch = await self._catch_up()
             self._has_failed = not self.is_in_touch
-            await asyncio.sleep(2 * QUEUE_GOSSIP_S if self.is_in_touch else RETRY_S)
+            await (doze(2 * QUEUE_GOSSIP_S) if self.is_in_touch else asyncio.sleep(RETRY_S))
 
     # Reading.
 
@@ -492,7 +494,8 @@ class QueueFollower:
         copy = self._copy
         while True:
             await insist(self._store, self._disk_waits)
-            await copy.changed.until(lambda: copy.chain != self._stored.chain, QUEUE_GOSSIP_S)
+            pause_s = REST_TICK_S if is_resting() else QUEUE_GOSSIP_S
+            await copy.changed.until(lambda: copy.chain != self._stored.chain, pause_s)
 
     async def _store(self) -> None:
         turns = {job.run: job.turn for job in self._copy.queue.open}

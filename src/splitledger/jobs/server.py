@@ -60,6 +60,7 @@ from splitledger.storage.queue_log import BookmarkFile
 from splitledger.storage.readings import Readings, has_decayed
 from splitledger.storage.roll import write_roll
 from splitledger.transport.door import Door
+from splitledger.transport.resting import stir
 from splitledger.trunk.share import Closing, Share, reserve_path
 
 log = logging.getLogger(__name__)
@@ -130,6 +131,7 @@ class Server(Node):
         if not is_needed or self._is_failing(run) or self._api.has_a_dead_disk:
             return False
         self._reopening.note(caller, run)
+        stir()
         if not self._api.has_a_full_disk:
             self._asked_s.clear()
             return True

@@ -11,6 +11,7 @@ from splitledger.jobs.switching.machine import Machine, open_jobs_of
 from splitledger.jobs.switching.switcher import keep_ready
 from splitledger.storage.files import exclusive
 from splitledger.transport.door import Door
+from splitledger.transport.resting import may_rest
 
 
 async def serve(
@@ -18,7 +19,7 @@ async def serve(
 ) -> None:
     copy = QueueReplica(node_file)
     config, role = copy.config, role_of(copy.config.name)
-    with exclusive(copy.kit.queue):
+    with exclusive(copy.kit.queue), may_rest():
         door = Door(copy.credentials, config.servers, config.listen) if role == "trunk" else None
         with Contacts(copy, config.queue_egress_path, door) as contacts:
             machine = Machine(config.name, copy.node_file, lambda: open_jobs_of(copy))

@@ -25,7 +25,14 @@ from typing import NamedTuple
 import aiohttp
 
 from splitledger.config.node import NodeConfig, host_of
-from splitledger.config.timing import GIVE_UP_S, HEDGE_S, RETRY_S, WATCH_QUIET_S, WATCH_STUCK_S
+from splitledger.config.timing import (
+    GIVE_UP_S,
+    HEDGE_S,
+    REST_TICK_S,
+    RETRY_S,
+    WATCH_QUIET_S,
+    WATCH_STUCK_S,
+)
 from splitledger.ledger import layout
 from splitledger.ledger.gateway import (
     Changes,
@@ -46,6 +53,7 @@ from splitledger.protocol.ports import (
     LedgerUnavailableError,
     TrimmedError,
 )
+from splitledger.transport.resting import is_resting
 
 
 class _Written(NamedTuple):
@@ -243,7 +251,7 @@ class EtcdLedger:
             while True:
                 if member.address in self._avoided and not is_last_resort:
                     raise MemberError(f"{member.address}: it is slow")
-                changes, waited_s = await _read_briefly(watch)
+                changes, waited_s = await _read_briefly(watch, position < self._highest)
                 if changes == []:
                     timer.quiet_s = timer.overdue_s = 0
                     continue
@@ -277,12 +285,15 @@ class _WatchTimer:
             self._due, self.overdue_s = highest, 0
 
 
-async def _read_briefly(watch: Watch) -> tuple[list[Changes] | None, float]:
-    """The lines that the watch ends within `RETRY_S`, and the wait. None if no byte has come."""
+async def _read_briefly(watch: Watch, is_behind: bool) -> tuple[list[Changes] | None, float]:
+    """The lines that the watch ends within `RETRY_S`, and the wait. None if no byte has come.
+
+    A server at rest waits for longer, unless it knows of an entry that it lacks.
+    """
     started = asyncio.get_running_loop().time()
     changes = None
     with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(RETRY_S):
+        async with asyncio.timeout(REST_TICK_S if is_resting() and not is_behind else RETRY_S):
             changes = await watch.read()
     return changes, min(asyncio.get_running_loop().time() - started, RETRY_S)
 

@@ -14,6 +14,7 @@ from splitledger.config.timing import GIVE_UP_S, LOOK_S
 from splitledger.identity.credentials import Credentials
 from splitledger.identity.revocations import Revocations
 from splitledger.ledger.gateway import Gateway, MemberError, open_session
+from splitledger.transport.resting import doze
 
 
 async def commits_in(member: Gateway, generation: int) -> bool:
@@ -29,7 +30,7 @@ async def keep_entering(
         for number, signed in revocations.succession.offers.items():
             if await is_in_use(number):
                 await revocations.enter(signed)
-        await asyncio.sleep(LOOK_S)
+        await doze(LOOK_S)
 
 
 async def until_replaced(

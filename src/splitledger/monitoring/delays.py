@@ -8,6 +8,7 @@ from typing import NoReturn
 
 from splitledger.concurrency import now_s
 from splitledger.config.timing import ABSENT_S, GRACE_S, LEAST_TRANSFER_S, PULSE_S, SUSPECT_S
+from splitledger.transport.resting import until_stirred
 
 
 class Pulse:
@@ -22,6 +23,7 @@ class Pulse:
 
     async def run(self) -> NoReturn:
         while True:
+            await until_stirred()
             due_s = now_s() + PULSE_S
             await asyncio.sleep(PULSE_S)
             self._late_s.append(max(0.0, now_s() - due_s))

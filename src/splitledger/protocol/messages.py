@@ -559,6 +559,8 @@ class CheckIn(Tagged, frozen=True):
 class OfferTunnel(Tagged, frozen=True):
     """Offers to carry a connection to another server. `Tunnel` answers it, once one is needed."""
 
+    is_slack: bool = False  # until then, both ends send few keepalives
+
 
 class Tunnel(Tagged, frozen=True):
     """Names the server at the other end. `Content` follows: see `transport/tunnels.py`."""

@@ -117,6 +117,9 @@ class Channel(Protocol):
     def bear(self, queue_s: float) -> None:
         """Bears silence for so much longer, as keepalives may wait that long behind payloads."""
 
+    def slacken(self, is_slack: bool) -> None:
+        """Sends few keepalives in this conversation, and expects few. Both ends must agree."""
+
     async def send(self, message: Message, payload: Buffer = b"") -> None: ...
 
     def post(self, message: Message) -> None:

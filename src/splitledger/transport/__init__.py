@@ -24,5 +24,6 @@ And these decide who may be at the other end, and how it is reached:
     limits.py   limits on the connections that one caller may hold, and who was turned away
     trust.py    whether a peer's certificate still counts, and why ours is rejected
     upkeep.py   the background task that keeps that knowledge fresh
+    resting.py  doing such things less often while no job is open
     renewals.py passing requests for new certificates to the operator, and the answers back
 """

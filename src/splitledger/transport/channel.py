@@ -22,7 +22,7 @@ from collections.abc import Iterator
 import msgspec
 
 from splitledger.buffers import aligned_buffer
-from splitledger.config.timing import KEEPALIVE_S, timing
+from splitledger.config.timing import KEEPALIVE_S, REST_TICK_S, timing
 from splitledger.identity.certificates import Certificate
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import Failure, Message
@@ -60,7 +60,7 @@ class TlsChannel:
         self.payload_bytes_received = 0
         self.handshake_cpu_s = 0.0
         self._carried_bytes = 0
-        self._queue_s = 0.0
+        self._queue_s = self._slack_s = 0.0
         self._socket = connection
         self._loop = asyncio.get_running_loop()
         self._heard_s = self._spoke_s = self._loop.time()
@@ -123,6 +123,13 @@ class TlsChannel:
             yield
         finally:
             self._is_conversing = False
+            self.slacken(False)
+
+    def slacken(self, is_slack: bool) -> None:
+        was_slack, self._slack_s = self._slack_s, (REST_TICK_S - KEEPALIVE_S) * is_slack
+        if was_slack and not is_slack and self._keepalive_timer:
+            self._keepalive_timer.cancel()
+            self._keepalive()
 
     def lend(self) -> TlsSocket:
         """Gives up the connection for good, to be a lane."""
@@ -293,7 +300,8 @@ class TlsChannel:
             self._spoke_s = self._loop.time()
             if not self._mid_send and not self._is_deaf():
                 self._send_keepalive()
-        self._keepalive_timer = self._loop.call_at(self._spoke_s + KEEPALIVE_S, self._keepalive)
+        due_s = self._spoke_s + KEEPALIVE_S + self._slack_s
+        self._keepalive_timer = self._loop.call_at(due_s, self._keepalive)
 
     def _send_keepalive(self) -> None:
         with contextlib.suppress(OSError):
@@ -304,7 +312,7 @@ class TlsChannel:
 
         Otherwise a link that works only one way would keep it waiting for ever.
         """
-        deaf_s = timing().deaf_s
+        deaf_s = timing().deaf_s + 2 * self._slack_s
         return self._loop.time() - self._heard_s > deaf_s and self.silent_s() > deaf_s
 
     # Receiving
@@ -377,7 +385,8 @@ class TlsChannel:
 
         A node that was itself paused thus reads what came meanwhile before it blames the peer.
         """
-        left_s = self._heard_s + self.patience_s + self._queue_s - self._loop.time()
+        extra_s = self._queue_s + 2 * self._slack_s
+        left_s = self._heard_s + self.patience_s + extra_s - self._loop.time()
         if left_s <= 0:
             raise LinkError(f"{self.peer or 'the peer'} has been silent for {self.patience_s} s")
         return left_s

@@ -138,8 +138,13 @@ class Door(TlsNetwork):
             return await super()._answer(channel, handler)
         self._visits.add(visit := Visit(channel, self._departures))
         looking = asyncio.create_task(visit.keep_looking())
+
+        async def answer(channel: Channel, opening: Message) -> None:
+            with visit.conversation():
+                await handler(channel, opening)
+
         try:
-            return await super()._answer(channel, handler)
+            return await super()._answer(channel, answer)
         finally:
             looking.cancel()
             self._visits.remove(visit)

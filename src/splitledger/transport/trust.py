@@ -19,6 +19,7 @@ from splitledger.identity.revocations import Revocations
 from splitledger.protocol.messages import Programs
 from splitledger.protocol.ports import DeclinedError, LinkError
 from splitledger.transport.channel import TlsChannel
+from splitledger.transport.resting import stir
 
 _REVOKED = f"the operator has revoked this node's certificate. Ask the operator why. {RENEW}"
 
@@ -55,6 +56,7 @@ class Trust:
 
     def _sever_the_revoked(self) -> None:
         """Whoever is in the middle of a conversation finds that the peer has hung up."""
+        stir()
         for channel in self._peers:
             if not self.holds(channel):
                 channel.hang_up()

@@ -17,9 +17,10 @@ from typing import NoReturn
 
 from splitledger.concurrency import Signal, both, now_s, race
 from splitledger.config.node import role_of
-from splitledger.config.timing import CHECK_IN_EVERY_S, LOOK_S, timing
+from splitledger.config.timing import CHECK_IN_EVERY_S, LOOK_S, REST_TICK_S, timing
 from splitledger.protocol.messages import Content, OfferTunnel, Tunnel
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network
+from splitledger.transport.resting import doze, is_resting, until_stirred
 
 _PIECE_BYTES = 31 << 10  # a channel can receive while it sends a frame that is so small
 
@@ -30,15 +31,15 @@ async def keep_offering(network: Network) -> NoReturn:
     async def offer(server: str) -> None:
         is_taken = False
         while not is_taken:
+            was_resting = is_resting()
             with contextlib.suppress(LinkError):  # which is also how a tunnel ends
                 async with network.dial(server) as near:
-                    await near.send(OfferTunnel())
-                    wanted, is_taken = await near.receive(Tunnel), True
+                    wanted, is_taken = await _until_wanted(near), True
                     offers.create_task(offer(server))
                     async with network.dial(wanted.server) as far:
                         await far.send(Tunnel(server))
                         await race(_pass_on(near, far), _pass_on(far, near))
-            await asyncio.sleep(CHECK_IN_EVERY_S)
+            await asyncio.sleep(CHECK_IN_EVERY_S * (was_resting == is_resting()))
 
     offered: set[str] = set()
     async with asyncio.TaskGroup() as offers:
@@ -46,7 +47,22 @@ async def keep_offering(network: Network) -> NoReturn:
             for server in {*network.servers} - offered:
                 offered.add(server)
                 offers.create_task(offer(server))
-            await asyncio.sleep(LOOK_S)
+            await doze(LOOK_S)
+
+
+async def _until_wanted(near: Channel) -> Tunnel:
+    """An offer is made anew whenever the member begins to rest, or is stirred."""
+
+    async def until_outdated() -> NoReturn:
+        while is_resting() == is_slack:
+            await (until_stirred() if is_slack else asyncio.sleep(REST_TICK_S))
+        raise LinkError("the offer is due to be made anew")
+
+    await near.send(OfferTunnel(is_slack := is_resting()))
+    near.slacken(is_slack)
+    wanted = await race(near.receive(Tunnel), until_outdated())
+    near.slacken(False)
+    return wanted
 
 
 class Tunnels:
@@ -101,25 +117,27 @@ class Tunnels:
         if role_of(channel.peer) != "ledger":
             raise DeclinedError("forbidden")
         if isinstance(opening, OfferTunnel):
-            await self._hold(channel)
+            await self._hold(channel, opening.is_slack)
         else:
             inner, outer = _pair()
             with inner, outer:
                 await both(carry(outer), serve_inside(inner))
 
-    async def _hold(self, offer: Channel) -> None:
+    async def _hold(self, offer: Channel, is_slack: bool) -> None:
         """Keeps an offer until it is needed, or until the member has gone or made another."""
         member, wanted = offer.peer, self._wanted[offer.peer]
-        self._offers[member] = offer
+        self._offers[member], patience_s = offer, timing().silence_s + 2 * REST_TICK_S * is_slack
+        offer.slacken(is_slack)
         while True:
             self._offered_s[member] = now_s()
             await self._changed.until(lambda: wanted, timing().silence_s)
-            if self._offers[member] is not offer or offer.silent_s() >= timing().silence_s:
+            if self._offers[member] is not offer or offer.silent_s() >= patience_s:
                 return
             if wanted:
                 break
         outer, server = wanted.popitem()
         self._changed.notify()
+        offer.slacken(False)
         with outer:
             await offer.send(Tunnel(server))
             await _carry(offer, outer)

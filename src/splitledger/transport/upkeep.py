@@ -25,6 +25,7 @@ from splitledger.identity.credentials import RENEW
 from splitledger.protocol.messages import Revoked
 from splitledger.protocol.ports import LinkError
 from splitledger.transport.network import TlsNetwork
+from splitledger.transport.resting import doze
 
 log = logging.getLogger(__name__)
 
@@ -50,7 +51,7 @@ async def _keep_asking(network: TlsNetwork, ask: Asking, every_s: float) -> None
                     lists = await ask(others[turn % len(others)])
                 await network.trust.revocations.take(lists)
                 pause_s = every_s
-        await asyncio.sleep(pause_s)
+        await doze(pause_s)
 
 
 async def watch(network: TlsNetwork, waits: Waits) -> None:
@@ -68,4 +69,4 @@ async def watch(network: TlsNetwork, waits: Waits) -> None:
                 while network.trust.obstacle == obstacle:
                     await asyncio.sleep(LOOK_S)
                     network.trust.revocations.read_again()
-        await asyncio.sleep(LOOK_S)
+        await doze(LOOK_S)

@@ -6,11 +6,14 @@ shows an end only if the hospital had been heard steadily until then.
 """
 
 import asyncio
+import contextlib
+from collections.abc import Iterator
 
-from splitledger.concurrency import now_s
+from splitledger.concurrency import now_s, race
 from splitledger.config.timing import KEEPALIVE_S
 from splitledger.protocol.messages import Departures
 from splitledger.transport.channel import TlsChannel
+from splitledger.transport.resting import is_resting, until_stirred
 
 _LAPSE_S = 4 * KEEPALIVE_S  # the shortest silence after which a hospital may give up
 _STEADY_S = 1.5 * KEEPALIVE_S  # so what was held up, and arrives all at once, is not enough
@@ -21,11 +24,25 @@ class Visit:
         self.hospital, self.is_over = channel.peer, False
         self._channel, self._departures = channel, departures
         self._heard_s = self._lapsed_s = self._steady_since_s = now_s()
+        self._conversing = asyncio.Event()
 
     async def keep_looking(self) -> None:
         while not self.is_over:
             await asyncio.sleep(KEEPALIVE_S / 2)
             self._look()
+            if is_resting() and not self._conversing.is_set():  # so no keepalive comes
+                await race(self._until_conversing(), until_stirred())
+
+    async def _until_conversing(self) -> None:
+        await self._conversing.wait()
+
+    @contextlib.contextmanager
+    def conversation(self) -> Iterator[None]:
+        self._conversing.set()
+        try:
+            yield
+        finally:
+            self._conversing.clear()
 
     def end(self) -> None:
         self._look()

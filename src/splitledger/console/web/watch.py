@@ -40,7 +40,7 @@ from splitledger.protocol.messages import Examine, FetchLog, LookAround, Surroun
 from splitledger.protocol.ports import M
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import next_chain_hash
-from splitledger.transport.upkeep import keep_up
+from splitledger.transport import upkeep
 
 log = logging.getLogger(__name__)
 
@@ -153,7 +153,22 @@ class Watch:
 
     async def run(self) -> None:
         await self._begin()
-        await race(self._keep_looking(), self._mind_certificates(), keep_up(self._network, Waits()))
+        await race(self._keep_looking(), self._mind_certificates(), self._keep_up())
+
+    @property
+    def _has_ended(self) -> bool:
+        return self._following.has_ended(self._run, self._chronicle.state.position)
+
+    async def _keep_up(self) -> None:
+        """Any call for a job that has ended would have a server start a process for it."""
+
+        async def until_changed(had_ended: bool) -> None:
+            while self._has_ended == had_ended:
+                await asyncio.sleep(LOOK_EVERY_S / 4)
+
+        while True:
+            keeping_up = upkeep.watch if self._has_ended else upkeep.keep_up
+            await race(keeping_up(self._network, Waits()), until_changed(self._has_ended))
 
     async def catch_up(self) -> None:
         """One look, which waits for the whole log."""
@@ -171,7 +186,7 @@ class Watch:
         reading: asyncio.Task[None] | None = None
         try:
             while True:  # scores still come once the run has finished
-                if self._following.has_ended(self._run, self._chronicle.state.position):
+                if self._has_ended:
                     self._vitals.clear()
                     await both(self._conclude(None), asyncio.sleep(LOOK_EVERY_S))
                     continue

@@ -25,6 +25,7 @@ from splitledger.protocol.release import QUEUE
 from splitledger.storage.files import make_folder, write_durably
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.renewals import keep_renewing
+from splitledger.transport.resting import doze, stir
 from splitledger.transport.trust import Trust
 from splitledger.transport.tunnels import keep_offering
 from splitledger.transport.upkeep import watch
@@ -53,6 +54,8 @@ class Calls:
             self._servers = dict(self._networks[label].addresses) | self._servers
             wanted = told.open | queue if label == QUEUE else wanted
             changed.notify()
+            if wanted.keys() != {QUEUE}:
+                stir()
 
         async def call(label: str, number: int) -> None:
             network, heeding = self._network(label), functools.partial(heed, label)
@@ -63,7 +66,7 @@ class Calls:
             """A server takes an order that cannot be undone only while these lists are fresh."""
             while True:
                 await self._network(label).swap_lists_with_all()
-                await asyncio.sleep(LOOK_S)
+                await doze(LOOK_S)
 
         async def call_all() -> None:
             while True:
@@ -91,7 +94,7 @@ class Calls:
         """Those of its node file may all have left by its next start: see `load_kit`."""
         noted = self._config.servers
         while True:
-            await asyncio.sleep(LOOK_S)
+            await doze(LOOK_S)
             if (servers := self._servers) != noted:
                 with contextlib.suppress(OSError):  # then it tries again
                     make_folder(self._kit.queue)

@@ -25,6 +25,7 @@ from splitledger.ledger.gateway import Gateway, MemberError
 from splitledger.monitoring.delays import Pulse
 from splitledger.protocol.messages import Addresses, CheckIn, Delays
 from splitledger.protocol.ports import LinkError, Network
+from splitledger.transport.resting import doze, until_stirred
 
 
 @dataclass
@@ -47,13 +48,14 @@ class CheckingIn:
     async def _go_round(self) -> None:
         """Servers that have left stay in the list, and each would hold up the news of a job."""
         for turn in itertools.count():
-            await asyncio.sleep(CHECK_IN_EVERY_S)
+            await doze(CHECK_IN_EVERY_S)
             known = self._network.servers
             servers = [*filter(self._is_answering, known)] or known
             await self._tell(servers[turn % len(servers)], self._check_in())
 
     async def _tell_delays(self) -> None:
         while True:
+            await until_stirred()
             await asyncio.sleep(HEARTBEAT_S)
             # A commit goes to the leader and from there to the others. Being far is not being slow.
             way_s = 2 * max(self._round_trips_s.values(), default=0.0)
@@ -72,6 +74,7 @@ class CheckingIn:
 
     async def _time_the_way(self) -> None:
         for other in itertools.cycle(self._others):
+            await until_stirred()
             await asyncio.sleep(CHECK_IN_EVERY_S / 2)
             with contextlib.suppress(MemberError, TimeoutError):  # it is timed at its next turn
                 async with asyncio.timeout(MEMBER_PATIENCE_S):  # the first call must also dial

@@ -27,6 +27,7 @@ from msgspec.structs import replace
 from splitledger.concurrency import now_s, race, stop
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import (
+    CHECK_OWN_LOG_AT_REST_S,
     CHECK_OWN_LOG_EVERY_S,
     CORE_REVOCATIONS_EVERY_S,
     ETCDS_APART_S,
@@ -61,6 +62,7 @@ from splitledger.process import ThreadWorkers, say_waiting, waiting_path
 from splitledger.protocol.messages import MAX_WAITING_CHARACTERS, Addresses, CheckIn
 from splitledger.protocol.ports import Network
 from splitledger.storage.files import exclusive
+from splitledger.transport.resting import doze, may_rest, stir, until_stirred
 from splitledger.transport.trust import Trust
 
 log = logging.getLogger(__name__)
@@ -83,7 +85,7 @@ async def run_member(
     own_tls = credentials.client_context()
     own_tls.check_hostname = False  # we dial our own etcd where it listens, not as others know it
     addresses = [member.client for member in config.members.values()]
-    with exclusive(Path(config.state)), contextlib.closing(calls):
+    with exclusive(Path(config.state)), contextlib.closing(calls), may_rest():
         async with (
             open_session(others_tls, dials_afresh=True) as by_address,
             open_session(others_tls) as kept_open,
@@ -308,6 +310,8 @@ class _Member:
         """etcd never reads its own log back, and one bad record would void all that follow it."""
         failures = 0  # in a row. A bad sector, or a file system with checksums, fails every read.
         while failures < _UNREADABLE_CHECKS:
+            if not failures:
+                await until_stirred(CHECK_OWN_LOG_AT_REST_S)
             committed = (await self._insist(self._own.status)).raft_index
             await asyncio.sleep(CHECK_OWN_LOG_EVERY_S)
             try:
@@ -327,6 +331,7 @@ class _Member:
                 position = bootstrap.position_at(header.revision)
                 await self._at_disk.run(self._disk.note_reached, position)
             await asyncio.sleep(NOTE_REACHED_EVERY_S)
+            await until_stirred()  # as the log has stood still
 
     async def _until_useless(
         self, way_in: Invitation | Admission, settling: asyncio.Task[None]
@@ -342,12 +347,18 @@ class _Member:
             peers = await self._briefly(self._own.peers)
             if peers and not member_ids.are_in_order(peers, self._config.members):
                 return "its cluster's members differ from those in the node file"
-            await asyncio.sleep(LOOK_S)
+            await doze(LOOK_S)
 
     async def _until_long(self) -> str:
-        """This asks for no commit, which the first member to give its etcd up may prevent."""
-        while (await self._insist(self._own.status)).raft_index <= LONGEST_RAFT_LOG:
-            await asyncio.sleep(LOOK_S)
+        """This asks for no commit, which the first member to give its etcd up may prevent.
+
+        A log that grows also shows a job, to a member that no server can tell of it.
+        """
+        revision = 0
+        while (status := await self._insist(self._own.status)).raft_index <= LONGEST_RAFT_LOG:
+            if revision != (revision := status.header.revision):
+                stir()
+            await doze(LOOK_S)
         return "its Raft log is long, so the cluster is due to be renewed"
 
     async def _until_outnumbered(self, way_in: Invitation | Admission) -> str:
@@ -426,7 +437,7 @@ class _Member:
         while len(self._trust.revocations.core.serials) == known:
             if self._trust.is_revoked:  # the others would go on dialling it, and counting its vote
                 return "its own certificate has been revoked"
-            await asyncio.sleep(LOOK_S)
+            await doze(LOOK_S)
         await self._until_its_turn()
         return "a certificate has been revoked, whose holder may be connected to it"
 
@@ -434,7 +445,7 @@ class _Member:
         """The long timeouts of slow disks would make every later failover slow."""
         since_s = now_s()
         while now_s() < since_s + _QUICK_AGAIN_S:
-            await asyncio.sleep(LOOK_S)
+            await doze(LOOK_S)
             if self.waiting_on or self._commits_s[-1] >= self._pace.sync_s / 2:
                 since_s = now_s()
         while True:
@@ -471,6 +482,8 @@ class _Member:
         return None
 
     def _say_waiting(self, on: str | None) -> None:
+        if on or self.waiting_on:
+            stir()
         if on and (obstacle := self._trust.certificate_obstacle):
             on = obstacle
         if on == self.waiting_on:

@@ -22,6 +22,7 @@ from typing import NamedTuple, NoReturn
 from splitledger.concurrency import now_s, stop
 from splitledger.config.timing import LOOK_S, MEMBER_PATIENCE_S, timing
 from splitledger.ledger.gateway import Gateway, MemberError
+from splitledger.transport.resting import doze, until_stirred
 
 log = logging.getLogger(__name__)
 
@@ -49,6 +50,7 @@ async def keep_relieving(
     """Runs beside one member's etcd. `commit_s` says how long that etcd's commits take now."""
     rest_s, rested_s = _REST_S, -math.inf
     while True:
+        await until_stirred()  # a slow leader holds up nothing while there is no job
         await asyncio.sleep(LOOK_S / 2)
         if commit_s() > _SLOW_S:
             with contextlib.suppress(MemberError, TimeoutError):  # the member's own loop sees to it
@@ -71,7 +73,7 @@ async def until_out_of_reach(name: str, members: Mapping[str, Gateway]) -> str:
     own, others = members[name], [each for other, each in members.items() if other != name]
     usual_s, followed_s = math.inf, -math.inf
     while True:
-        await asyncio.sleep(LOOK_S / 2)
+        await doze(LOOK_S / 2)
         if not (leader := await _own_id_if_leading(own)):
             usual_s, followed_s = math.inf, -math.inf
             continue
