@@ -26,6 +26,7 @@ from splitledger.jobs.switching.programs import releases_folder
 from splitledger.protocol.messages import MOST_PROGRAMS
 from splitledger.protocol.release import RUNNING, Release
 from splitledger.protocol.switching import choice
+from splitledger.transport.resting import doze
 from splitledger.transport.trust import Trust
 
 log = logging.getLogger(__name__)
@@ -72,7 +73,7 @@ class Switcher:
                     raise
                 self._tell(chore.__name__, f"cannot see to its upgrade just now: {error}")
                 await asyncio.sleep(DISK_TRIED_S)
-            await asyncio.sleep(every_s)
+            await doze(every_s)
 
     def _ready(self) -> dict[Release, Path]:
         return ready_in({at: its.verdict for at, its in self._trials.items()}, self._running)
