@@ -51,6 +51,7 @@ def in_force(job: Job) -> dict[str, Any]:
         "schedule": _OWN if network.schedule else job.training.schedule,
         "keep_best": job.training.keeps_best,
         "patience": job.training.patience,
+        "check_every_pass": job.training.check_every_pass,
         **_parts(job, network),
     }
     return settings
