@@ -148,6 +148,18 @@ async def test_the_rest_of_a_void_group_is_added_up_again(server: Lone) -> None:
 
 
 @alone
+async def test_the_rest_shares_a_sum_again_even_late_in_its_leases(server: Lone) -> None:
+    bench, spoiler = await Bench(server).begin(), step(0, hospital=B)
+    bench.storing_s = 0.55 * LEASE_S
+    await bench.voted(step(1), spoiler, step(2), step(3))
+    await asyncio.sleep(0.05)
+    bench.storing_s = 0.1
+    await server.reader.propose(honest(Refuse(spoiler, "server-lost")))
+    await asyncio.sleep(0.7 * LEASE_S)
+    assert server.state.saved == 4 and len(bench.stored) == 2
+
+
+@alone
 async def test_a_group_is_void_if_its_first_lease_has_ended_when_it_lands(server: Lone) -> None:
     bench, append = await Bench(server).begin(), server.ledger.append
 

@@ -215,7 +215,7 @@ class Groups:
         return members
 
     async def _save_together(self, members: list[Member]) -> None:
-        leases = [member.lease for member in members]
+        leases, began_s = [member.lease for member in members], now_s()
         first_to_end = min(members, key=lambda each: each.lease.expires_s)
         for member in members:
             member.is_in_a_group = True
@@ -227,8 +227,10 @@ class Groups:
             for member in [first_to_end] if deadline.expired() else members:
                 member.goes_alone = True
         else:
+            stored_s = now_s()
             await self._proposals.save_group(leases, group)
-            for member in members:  # if it is void, the log may take no other group in time either
+            # If it is void, a ledger that is slower than the disks may take no other group in time.
+            for member in members if now_s() - stored_s > stored_s - began_s else ():
                 member.goes_alone |= self.gathering.is_late(member)
         for member in members:
             member.is_in_a_group, hospital = False, member.step.hospital
