@@ -5,7 +5,7 @@ second on sixteen servers with 10 Gbit/s. A checker in another zone repeated the
 server that added wrongly still spoilt a version, and only a replay of the whole folder would have found that.
 
 **The decision.** The coordinator and two checkers, in three zones, each add up and apply every round (3edd41cc). A trunk of up to 2 MiB has one
-checker. Each of these *appliers* gets its subtotals from helpers that no other applier uses. The round is proposed once one checker has the
+checker. Each of these *appliers* gets its subtotals from adders that no other applier uses. The round is proposed once one checker has the
 same digests of the sum, the weights and the state. The design that lost, an owner for each slice, is in `benchmarks/round_designs.py`
 (ce0fe415). **Owners are the quicker design.** The section on the choice says why they lost.
 
@@ -127,10 +127,10 @@ additions stays too, so the log and stored jobs are as they were. The owners' th
 ## What we got wrong
 
 - **"Each applier asks another member of the team."** A server can be first in one shard and second in another. A stuck bit could then spoil both sums alike. So one
-  server chooses all the sides of a round, and a server that has helped the coordinator cannot be its checker.
-- **A spare checker first took any helper that the coordinator did not have.** It shared a faulty one with the first checker, and the two outvoted a sound coordinator for good.
+  server chooses all the sides of a round, and a server that has added up for the coordinator cannot be its checker.
+- **A spare checker first took any adder that the coordinator did not have.** It shared a faulty one with the first checker, and the two outvoted a sound coordinator for good.
 - **A coordinator that always added wrongly was never replaced.** It began again from the checkpoint after each difference, and that counted as progress.
-- **A doubted checker never got to check its helpers,** as the other checker closed the round first and the gradients were freed. The coordinator now waits for it once.
+- **A doubted checker never got to check its adders,** as the other checker closed the round first and the gradients were freed. The coordinator now waits for it once.
 - **We took the largest matrices for the slowest.** The three of 512 × 4,608 take 0.11 s each. The cost grows with the cube of the shorter side.
 - **Thin links.** With other messages in a round, two simulated scenes of thin links had gaps of 6.5 s and 5.3 s, where 5 s are allowed. No round was in either gap, and
   the commit before failed the first scene with five seeds of ten. Both scenes pass with two mends (e7760593). Other seeds still failed:

@@ -50,7 +50,7 @@ own, as a server with another kind of processor cannot join such a job.
 To check a group's sum, its gradients must travel. So only the sum of a group's first two steps is checked, once in 64 steps ([at first that group had only two](slow-disks.md)). That sends 2 gradients more, or about 12% of a
 server's bytes with groups of 12. This is counted, and not timed. A job that checks every pass has no groups.
 
-In rounds, one difference still only makes a server begin again from the checkpoint. An applier or a helper that differs even then is outvoted.
+In rounds, one difference still only makes a server begin again from the checkpoint. An applier or an adder that differs even then is outvoted.
 
 ## A step that was saved wrongly
 

@@ -45,8 +45,8 @@ async def test_no_server_writes_or_sums_much_more_than_another(lone: Lone, hosts
     appliers = ["trunk-1", *peers.successors("trunk-1")[:2]]
     for turn in range(6):
         sides = sides_of(steps, appliers, lambda _: True, machines, turn)
-        helpers = [each for side in sides.values() for each in side]
-        assert len({*helpers, *appliers}) == len(helpers) + 3
+        adders = [each for side in sides.values() for each in side]
+        assert len({*adders, *appliers}) == len(adders) + 3
         assert all(len(side) <= teams for side in sides.values())
         summed = collections.Counter[str]()
         for applier, side in sides.items():

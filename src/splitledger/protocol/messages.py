@@ -458,8 +458,8 @@ class AddUp(Tagged, frozen=True):
 class Side(msgspec.Struct, frozen=True, array_like=True):
     """Says how one server is to make a round: see `trunk/aggregation/sides.py`."""
 
-    helpers: tuple[str, ...] = ()  # the only other servers that may add up for it
-    is_doubted: bool = False  # so it begins from the checkpoint, and checks its helpers
+    adders: tuple[str, ...] = ()  # the only other servers that may add up for it
+    is_doubted: bool = False  # so it begins from the checkpoint, and checks its adders
 
 
 class CheckRound(Tagged, frozen=True):
@@ -475,7 +475,7 @@ class RoundDigests(Tagged, frozen=True):
     sum: Digest
     served: Digest
     state: Digest  # as a wrong bit in the optimiser would show only in later weights
-    differing: tuple[str, ...] = ()  # the helpers of a doubted server that had other subtotals
+    differing: tuple[str, ...] = ()  # the adders of a doubted server that had other subtotals
 
 
 class _Repeat(Tagged, frozen=True):

@@ -1,8 +1,8 @@
 """Makes a round at the coordinator's request, and answers with its digests (`checks.py`).
 
-A checker takes nothing from the coordinator but where the round begins and ends, and who is to
-help. It finds the steps in its own log, adds them up, and applies the sum to a state of its own. It
-then has the new version as soon as the coordinator does, and need not be sent it.
+A checker takes nothing from the coordinator but where the round begins and ends, and who its
+adders are. It finds the steps in its own log, adds them up, and applies the sum to a state of its
+own. It then has the new version as soon as the coordinator does, and need not be sent it.
 
 A round that has been applied cannot be taken back. So a checker notes where each round was to end,
 and if it is elected before the log has that round, it ends the round there too.

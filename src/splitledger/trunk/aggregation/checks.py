@@ -9,7 +9,7 @@ trunk whose state is slow to make again has a second, in a third zone, so that a
 can be lost without a pause. If the answers fail, differ or are late, a further server is asked.
 
 A server that differs from two others is *doubted*: it makes its next round from the checkpoint, and
-checks its helpers. If it or a helper differs even then, the fault is that server's own, and the log
+checks its adders. If it or an adder differs even then, the fault is that server's own, and the log
 is told (`protocol/verdicts.py`). Where nobody agrees, all are doubted.
 """
 
@@ -60,10 +60,10 @@ class Check:
     agreed: RoundDigests | None = None
 
     @property
-    def helpers(self) -> set[str]:
+    def adders(self) -> set[str]:
         """Of all sides."""
         sides = self.own.side, *(each.side for each in self.asked.values())
-        return {server for side in sides for server in side.helpers}
+        return {server for side in sides for server in side.adders}
 
 
 @dataclass
@@ -130,7 +130,7 @@ class Checks:
         return True
 
     def outvote(self, check: Check, servers: Iterable[str]) -> None:
-        """These have differed in a round that is agreed, and no helper can be the cause."""
+        """These have differed in a round that is agreed, and no adder can be the cause."""
         agreeing = (each for each, theirs in check.answers.items() if theirs == check.agreed)
         side = self._peers.name, *agreeing
         for server in servers:
@@ -195,11 +195,11 @@ class Checks:
 
     async def _ask_another(self, check: Check, own: RoundDigests, candidates: list[str]) -> bool:
         """Returns False if no further answer could confirm this server's digests."""
-        peers, helpers, taken = self._peers, check.own.side.helpers, check.helpers
+        peers, adders, taken = self._peers, check.own.side.adders, check.adders
         differing = {server: theirs for server, theirs in check.answers.items() if theirs}
         unasked = [each for each in candidates if each not in check.asked]
-        unasked.sort(key=lambda each: (not self._is_fit(each), each in helpers, each in taken))
-        is_one_left = any(peers.is_live(each) and each not in helpers for each in unasked[:1])
+        unasked.sort(key=lambda each: (not self._is_fit(each), each in adders, each in taken))
+        is_one_left = any(peers.is_live(each) and each not in adders for each in unasked[:1])
         if len(differing) > 1 or (differing and not is_one_left):
             self._note_difference(check, own, differing)
             return False
@@ -208,7 +208,7 @@ class Checks:
             for server in [each for each in check.answers if not check.answers[each]]:
                 del check.asked[server], check.answers[server]
             return True
-        if (server := unasked[0]) in helpers:  # its word cannot count, but the next try's can
+        if (server := unasked[0]) in adders:  # its word cannot count, but the next try's can
             return False
         taken |= {peers.name, *check.asked}
         free = {each for each in peers.ring(0) if self._is_able(each)} - taken
@@ -220,7 +220,7 @@ class Checks:
         self, check: Check, own: RoundDigests, differing: dict[str, RoundDigests]
     ) -> None:
         are_alike = len(differing) > len(set(differing.values()))
-        is_outvoted = are_alike and check.helpers.isdisjoint(differing)
+        is_outvoted = are_alike and check.adders.isdisjoint(differing)
         log.error(
             "computes round %d again, as it has come to other digests than %s. If this goes on, "
             "check the memory and the processor of %s",
@@ -234,13 +234,13 @@ class Checks:
         if check.own.side.is_doubted and (is_outvoted or not are_alike):
             self._differences.report(differed)
 
-    def _side(self, applier: str, helpers: tuple[str, ...]) -> Side:
+    def _side(self, applier: str, adders: tuple[str, ...]) -> Side:
         is_doubted = applier in self._doubted
         self._doubted.discard(applier)
-        return Side(helpers, is_doubted)
+        return Side(adders, is_doubted)
 
-    def _ask(self, check: Check, server: str, helpers: tuple[str, ...]) -> None:
-        check.asked[server] = asked = _Asked(self._side(server, helpers), now_s())
+    def _ask(self, check: Check, server: str, adders: tuple[str, ...]) -> None:
+        check.asked[server] = asked = _Asked(self._side(server, adders), now_s())
         self._hearing.add(task := asyncio.create_task(self._hear(check, server, asked)))
         task.add_done_callback(self._hearing.discard)
 
@@ -268,14 +268,14 @@ class Checks:
             self.outvote(check, [server] * request.side.is_doubted)
 
     def _doubt(self, server: str, request: CheckRound) -> None:
-        helpers = " or ".join(request.side.helpers)
+        adders = " or ".join(request.side.adders)
         words = "%s computes round %d differently from two other servers, "
         if request.side.is_doubted:
             words += "even from the checkpoint and without help. Check its memory and its processor"
             self._rest(server, SHUNNED_S)
         else:
             words += "and will begin again from the checkpoint"
-            words += f". The fault may also lie with {helpers}" if helpers else ""
+            words += f". The fault may also lie with {adders}" if adders else ""
         log.error(words, server, request.version)
         self._doubted.add(server)
 

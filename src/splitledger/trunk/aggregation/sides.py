@@ -1,8 +1,8 @@
 """Divides the holders of a round's gradients among the servers that apply the round.
 
-The coordinator and its checkers each make the round's sum for themselves. Each is helped by the
-servers of its own *side*, and no server is on two sides. So one server that adds wrongly can
-spoil only one of the sums, however it errs.
+The coordinator and its checkers each make the round's sum for themselves. Each gets its subtotals
+from the *adders* of its own *side*, and no server is on two sides. So one server that adds wrongly
+can spoil only one of the sums, however it errs.
 
 A team has a member for each of three sides. Where the zones allow it, a side lies in one zone, and
 no subtotal then crosses between zones.
@@ -28,7 +28,7 @@ def sides_of(
     machines: Machines,
     turn: int,
 ) -> dict[str, tuple[str, ...]]:
-    """Returns the helpers of each applier. Where there are more than it needs, they take turns."""
+    """Returns the adders of each applier. Where there are more than it needs, they take turns."""
     applier_of = {each: each for each in appliers}
     for share in sorted(by_first_of_shard(steps), key=len, reverse=True):
         held = held_by_each(share)

@@ -1,13 +1,13 @@
 """Adds up a round's gradients on the servers that already hold those gradients.
 
-The steps of a team make one *subtotal*. A server that applies the round asks one of its helpers for
+The steps of a team make one *subtotal*. A server that applies the round asks one of its adders for
 each subtotal (`sides.py`), and adds the subtotals up. So no gradient moves again once it is
 durable, and an applier takes in one blob for each other team, however many steps a round has.
 
 The log says which steps make a subtotal and in what order they are added (`protocol/rounds.py`).
-If a helper fails, the applier fetches the gradients and comes to the same bits.
+If an adder fails, the applier fetches the gradients and comes to the same bits.
 
-All helpers work at once, but an applier takes in only a few subtotals at a time. Gradients and
+All adders work at once, but an applier takes in only a few subtotals at a time. Gradients and
 subtotals lie in three buffers, or in as many as fit `_MEMORY_BYTES`. If faults call for more, those
 are set aside on the disk, so no sum ever waits for another's memory.
 """
@@ -45,7 +45,7 @@ SHUNNED_S = 600.0  # for which a server that computes wrongly is done without
 class Sum(NamedTuple):
     data: Buffer  # in memory that the fork for rounds can read without a copy
     digest: bytes
-    differing: tuple[str, ...] = ()  # the helpers whose subtotals it has checked, and not used
+    differing: tuple[str, ...] = ()  # the adders whose subtotals it has checked, and not used
 
 
 @dataclass
@@ -88,7 +88,7 @@ class Sums:
         finally:
             await stop(*coming)
         assert total is not None
-        shunned_s = ((each, self._shunned_until_s.get(each, -math.inf)) for each in side.helpers)
+        shunned_s = ((each, self._shunned_until_s.get(each, -math.inf)) for each in side.adders)
         differing = tuple(each for each, until_s in shunned_s if until_s >= began_s + SHUNNED_S)
         return Sum(total, await digest_by_chunks(total), differing)
 
@@ -103,30 +103,30 @@ class Sums:
     async def _subtotal(self, steps: list[Saved], side: Side, turn: asyncio.Event) -> Buffer:
         """Returns a subtotal, for which it takes no memory here before its `turn`."""
         held, name, at_s = held_by_each(steps), self._peers.name, now_s()
-        live = filter(self._peers.is_live, side.helpers)
+        live = filter(self._peers.is_live, side.adders)
         trusted = (each for each in live if self._shunned_until_s.get(each, -math.inf) < at_s)
-        helper = max([name, *trusted], key=held.__getitem__)
-        if helper == name:
+        adder = max([name, *trusted], key=held.__getitem__)
+        if adder == name:
             await turn.wait()
             return await self._fetch_and_add_up(steps)
-        subtotal = await self._from_helper(steps, helper, turn)
-        return await self._done_again(steps, helper, subtotal) if side.is_doubted else subtotal
+        subtotal = await self._from_adder(steps, adder, turn)
+        return await self._done_again(steps, adder, subtotal) if side.is_doubted else subtotal
 
-    async def _done_again(self, steps: list[Saved], helper: str, theirs: Buffer) -> Buffer:
+    async def _done_again(self, steps: list[Saved], adder: str, theirs: Buffer) -> Buffer:
         own = await self._fetch_and_add_up(steps)
         if await digest_by_chunks(own) != await digest_by_chunks(theirs):
             log.error(
                 "adds up gradients differently from %s, and does without that server for a while. "
                 "If it says the same of no other, check that server's memory and processor",
-                helper,
+                adder,
             )
-            self._shunned_until_s[helper] = now_s() + SHUNNED_S
+            self._shunned_until_s[adder] = now_s() + SHUNNED_S
         return own
 
-    async def _from_helper(self, steps: list[Saved], helper: str, turn: asyncio.Event) -> Buffer:
-        """A slow helper is raced, not given up on: fetching its steps is slower."""
+    async def _from_adder(self, steps: list[Saved], adder: str, turn: asyncio.Event) -> Buffer:
+        """A slow adder is raced, not given up on: fetching its steps is slower."""
         has_failed = asyncio.Event()
-        if self._peers.is_slow(helper):
+        if self._peers.is_slow(adder):
             has_failed.set()
 
         async def fetch_instead() -> Buffer:
@@ -138,13 +138,13 @@ class Sums:
 
         async def ask() -> Buffer:
             with contextlib.suppress(LinkError):
-                async with self._network.dial(helper) as channel:
+                async with self._network.dial(adder) as channel:
                     await channel.send(request := AddUp(steps, is_early=not turn.is_set()))
                     if request.is_early:
                         await turn.wait()
                         await channel.send(Done())
                     room = await self._memory.obtain(await chunks.announced_bytes(channel))
-                    with self._replicas.timed(helper, len(room)):
+                    with self._replicas.timed(adder, len(room)):
                         return await chunks.receive_chunks(channel, room)
             has_failed.set()
             return await asyncio.Future()  # never: the race is left to `fetch_instead`
@@ -171,7 +171,7 @@ class Sums:
         return total
 
     async def _read(self, saved: Saved) -> Buffer:
-        """A team that is short of members leaves a helper some gradients to fetch."""
+        """A team that is short of members leaves an adder some gradients to fetch."""
         if self._peers.name in (shard := saved.save.shard):
             gradient = await self._blobs.read(saved.blob, self._memory.allocate)
         else:
