@@ -8,14 +8,19 @@ import weakref
 from collections.abc import Awaitable, Callable, Iterator
 from unittest import mock
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from splitledger.concurrency import Waits, every, stop
+from splitledger.config.job import Job
 from splitledger.config.timing import REMAKE_S, RETRY_S
+from splitledger.config.versions import NEWEST, THIRD
 from splitledger.errors import FatalError
+from splitledger.learning.adding import add_up
+from splitledger.learning.layout import pack, private_memory
 from splitledger.protocol import points
-from splitledger.protocol.budget import SMALL_BYTES, Budget
+from splitledger.protocol.budget import SMALL_BYTES, Budget, further_subtotals
 from splitledger.protocol.entries import TRUNK, Mark, Part, Round, Saved
 from splitledger.protocol.messages import AddUp, CheckRound, Content, Recompute, Side, Version
 from splitledger.protocol.models import ModelError, NonFiniteError
@@ -48,10 +53,10 @@ async def run(function: Callable[..., object], *args: object) -> object:
     return function(*args)
 
 
-def sums_of(server: Lone) -> Sums:
+def sums_of(server: Lone, further_buffers: int = 0) -> Sums:
     """Its gradients are so large that it reads the fewest at once."""
     parts = server.peers, server.replicas, server.blobs, server.network
-    return Sums(MODEL, 1 << 30, *parts, mock.Mock(run=run), Waits())
+    return Sums(MODEL, 1 << 30, *parts, mock.Mock(run=run), Waits(), None, further_buffers)
 
 
 def states_of(server: Lone) -> States:
@@ -525,6 +530,61 @@ async def test_the_sums_of_a_large_trunk_hold_only_a_few_gradients_at_once(serve
         < await most_at_once(server, lambda: every(sums.total(steps, Side()) for _ in range(3)))
         <= 8
     )
+
+
+@alone
+async def test_further_buffers_take_subtotals_and_no_fetched_gradient(server: Lone) -> None:
+    steps = [saved_at(f"lost-{n % 8}", n)[0] for n in range(64)]
+    for further, subtotals in (0, 2), (4, 6):
+        sums, turns = sums_of(server, further), list[asyncio.Event]()
+        assert await most_at_once(server, lambda: sums.total(steps, Side())) == 1  # noqa: B023
+
+        async def never(_: object, __: object, turn: asyncio.Event) -> None:
+            turns.append(turn)  # noqa: B023
+            await asyncio.Future()
+
+        with mock.patch.object(sums, "_subtotal", never):
+            await stop(await started(sums.total(steps, Side()), 1))
+        assert sum(turn.is_set() for turn in turns) == subtotals
+
+
+@pytest.mark.parametrize(
+    ("servers", "weights_mib", "versions", "further"),
+    [
+        (6, 90, NEWEST, 0),
+        (7, 90, NEWEST, 1),
+        (16, 90, NEWEST, 4),
+        (64, 90, NEWEST, 4),
+        (16, 6, NEWEST, 0),
+        (16, 90, THIRD, 0),
+    ],
+)
+def test_only_many_servers_with_a_large_trunk_have_them(
+    servers, weights_mib, versions, further
+) -> None:
+    job = Job(studies=(32,), trunk_servers=servers, versions=versions)
+    assert further_subtotals(job, weights_mib << 20) == further
+
+
+@alone
+async def test_a_large_sum_has_its_pages_before_its_subtotals_have_come(server: Lone) -> None:
+    sums, gradient = (
+        sums_of(server),
+        bytes(pack({"w": np.ones(SMALL_BYTES, np.float32)}, private_memory)),
+    )
+    sums._model, steps = mock.Mock(add=add_up), [saved_at("lost-0", 0)[0]]
+    with mock.patch.object(shared_memory, "allocate", wraps=shared_memory.allocate) as allocate:
+
+        async def subtotal(*_: object) -> bytes:
+            await asyncio.sleep(1)
+            early.append(allocate.call_count)
+            return gradient
+
+        with mock.patch.object(sums, "_subtotal", subtotal):
+            early: list[int] = []
+            first, second = [await sums.total(steps, Side()) for _ in range(2)]
+    assert early == [0, 2] and allocate.call_count == 2
+    assert first.data == second.data == gradient and first.data.obj is not second.data.obj
 
 
 @alone

@@ -53,7 +53,7 @@ from splitledger.learning.tensors import (
 )
 from splitledger.learning.trunk_pass import Pass, Prepared, key_of, users_code
 from splitledger.learning.update_rules import RoundRules
-from splitledger.protocol.budget import SMALL_BYTES
+from splitledger.protocol.budget import SMALL_BYTES, further_subtotals
 from splitledger.protocol.chunks import chunks_bytes
 from splitledger.protocol.models import (
     Arriving,
@@ -306,6 +306,7 @@ def sizes_of(job: Job) -> TrunkSizes:
     copies = _OWN_OPTIMISER_COPIES if network.has_own_round_optimiser else int(is_adam)
     pass_bytes = network.held_bytes(job.batch_size, job.numerics.trunk != "bfloat16")
     moving = chunks_bytes(weights_bytes, job.trunk_servers) if weights_bytes > SMALL_BYTES else 0
+    moving += further_subtotals(job, weights_bytes) * weights_bytes
     return TrunkSizes(pass_bytes, weights_bytes, frozen_bytes, copies * weights_bytes, moving)
 
 

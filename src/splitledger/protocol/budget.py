@@ -18,7 +18,9 @@ import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
+from splitledger.config.job import Job
 from splitledger.config.timing import timing
+from splitledger.config.versions import THIRD
 from splitledger.protocol.models import TrunkModel
 from splitledger.protocol.stages import Stage, Turn
 
@@ -28,6 +30,18 @@ ROUND_COPIES = 12
 SMALL_BYTES = 6 << 20  # an old state or version of up to this size is not worth a file
 _SMALL_COPIES, _MOST_SMALL_BYTES = 68, 96 << 20  # for those, and for adding many gradients at once
 _SMALL_ROUNDS_BYTES = 160 << 20  # those of a trunk of about 1 MiB
+_USUAL_SUBTOTALS, _MOST_SUBTOTALS = 2, 6  # that a server takes in at once
+
+
+def further_subtotals(job: Job, weights_bytes: int) -> int:
+    """Returns for how many more subtotals than usual a server has memory. A team has three servers.
+
+    A large trunk's subtotals share a link with replicas, and get more of it if all come together.
+    """
+    # The budget of a job with earlier rules was chosen without them.
+    if weights_bytes <= SMALL_BYTES or job.versions.rules <= THIRD.rules:
+        return 0
+    return max(0, min(_MOST_SUBTOTALS, math.ceil(job.trunk_servers / 3)) - _USUAL_SUBTOTALS)
 
 
 def for_rounds(weights_bytes: int) -> int:

@@ -83,7 +83,7 @@ class TrunkSizes(msgspec.Struct, frozen=True):
     weights_bytes: int  # of the weights that are in every version
     frozen_bytes: int  # of those that versions leave out, because no round changes them
     optimiser_bytes: int = 0  # what the job's optimiser needs beyond what Muon would
-    chunks_bytes: int = 0  # of replicas on their way, unless the trunk is small
+    moving_bytes: int = 0  # of replicas and further subtotals on their way, if the trunk is large
 
 
 class RoundFacts(msgspec.Struct, frozen=True):

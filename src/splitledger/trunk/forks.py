@@ -100,7 +100,7 @@ def beside_a_pass(weights_bytes: int) -> int:
 def beside_the_rounds(sizes: TrunkSizes) -> int:
     """What a server takes for rounds, apart from its copies of the weights that they change."""
     frozen_bytes = _FROZEN_COPIES * sizes.frozen_bytes
-    return _ROUNDS_FORK_BYTES + frozen_bytes + sizes.optimiser_bytes + sizes.chunks_bytes
+    return _ROUNDS_FORK_BYTES + frozen_bytes + sizes.optimiser_bytes + sizes.moving_bytes
 
 
 class ForkedTrunk:
@@ -111,7 +111,7 @@ class ForkedTrunk:
         self._job, self._aside = job, str(aside.absolute()) if aside else None
         self._idle: dict[str, list[_Fork]] = collections.defaultdict(list)
         self._idle_rooms: list[_Room] = []
-        self._for_served: list[memoryview] = []  # of the round that is being applied
+        self._for_served = shared_memory.Spare()  # is prepared while the fork applies a round
         self._rooms: set[int] = set()  # the numbers of all, idle or not
         self._room_numbers, self._head_starts = itertools.count(), itertools.count(1)
         self._choosing = threading.RLock()  # among the idle forks
@@ -208,20 +208,7 @@ class ForkedTrunk:
         return self._built[1]
 
     def served(self, state: Buffer) -> Buffer:
-        return served_of(shared_memory.checked(state), self._allocate_served)
-
-    def _allocate_served(self, size_bytes: int) -> memoryview:
-        with contextlib.suppress(IndexError):
-            if len(ready := self._for_served.pop()) == size_bytes:
-                return ready
-        return shared_memory.allocate(size_bytes)
-
-    def _make_room_for_served(self) -> None:
-        """Fresh pages cost ten times the filling, so they are had while the fork computes."""
-        with contextlib.suppress(MemoryError):
-            room = self._allocate_served(self.served_bytes)
-            np.frombuffer(room, np.uint8)[:: mmap.PAGESIZE] = 0
-            self._for_served.append(room)
+        return served_of(shared_memory.checked(state), self._for_served.allocate)
 
     def shared(self, served: Buffer) -> Buffer:
         return shared_memory.shared(served)
@@ -268,8 +255,8 @@ class ForkedTrunk:
 
     def advance_in_place(self, state: Buffer, total: Buffer, facts: RoundFacts) -> Buffer:
         own = shared_memory.changeable(state)
-        order = Order("apply", facts=facts)
-        return self._for_rounds(order, own, total, meanwhile=self._make_room_for_served) or own
+        prepare = functools.partial(self._for_served.prepare, self.served_bytes)
+        return self._for_rounds(Order("apply", facts=facts), own, total, meanwhile=prepare) or own
 
     def set_aside(self, data: Buffer) -> Buffer:
         return shared_memory.set_aside(self._aside, data)

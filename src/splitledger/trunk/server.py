@@ -18,7 +18,13 @@ from splitledger.config.timing import (
 )
 from splitledger.monitoring.delays import Pulse
 from splitledger.protocol import messages
-from splitledger.protocol.budget import Budget, bytes_for_passes, most_shares, room_bytes
+from splitledger.protocol.budget import (
+    Budget,
+    bytes_for_passes,
+    further_subtotals,
+    most_shares,
+    room_bytes,
+)
 from splitledger.protocol.disk_needs import most_stored_gradients
 from splitledger.protocol.entries import (
     Add,
@@ -128,7 +134,8 @@ class TrunkServer(Keeper):
         )
         weights_bytes = versions.weights_bytes
         self._sums = sums = Sums(
-            model, weights_bytes, peers, replicas, blobs, network, workers, waits, ports.aside
+            *(model, weights_bytes, peers, replicas, blobs, network, workers, waits, ports.aside),
+            further_subtotals(job, weights_bytes),
         )
         self._checker = Checker(archive, replicas, versions, states, sums, name)
         self._differences = differences = Differences(name, archive, reader)

@@ -56,6 +56,25 @@ def allocate(size_bytes: int) -> memoryview:
         return private_memory(size_bytes)
 
 
+class Spare:
+    """Has a buffer's pages before it is needed, as fresh pages cost ten times the filling."""
+
+    def __init__(self) -> None:
+        self._ready: list[memoryview] = []  # so that two threads cannot both take it
+
+    def prepare(self, size_bytes: int) -> None:
+        with contextlib.suppress(MemoryError):  # which `allocate` will meet again
+            room = self.allocate(size_bytes)
+            np.frombuffer(room, np.uint8)[:: mmap.PAGESIZE] = 0
+            self._ready.append(room)
+
+    def allocate(self, size_bytes: int) -> memoryview:
+        with contextlib.suppress(IndexError):
+            if len(ready := self._ready.pop()) == size_bytes:
+                return ready
+        return allocate(size_bytes)
+
+
 def allocate_aside(folder: str | None, size_bytes: int) -> memoryview:
     """As `allocate`, but a large buffer lies on the disk of `folder`, if that has room."""
     if folder and size_bytes > SMALL_BYTES:

@@ -8,8 +8,9 @@ The log says which steps make a subtotal and in what order they are added (`prot
 If an adder fails, the applier fetches the gradients and comes to the same bits.
 
 All adders work at once, but an applier takes in only a few subtotals at a time. Gradients and
-subtotals lie in three buffers, or in as many as fit `_MEMORY_BYTES`. If faults call for more, those
-are set aside on the disk, so no sum ever waits for another's memory.
+subtotals lie in three buffers, or in as many as fit `_MEMORY_BYTES`, and in a few further ones if
+the servers are many. If faults call for more, those are set aside on the disk, so no sum ever waits
+for another's memory.
 """
 
 import asyncio
@@ -24,6 +25,7 @@ from splitledger.buffers import Recycler
 from splitledger.concurrency import Waits, every, now_s, race, stop
 from splitledger.config.timing import RETRY_S
 from splitledger.protocol import chunks
+from splitledger.protocol.budget import SMALL_BYTES
 from splitledger.protocol.entries import Saved
 from splitledger.protocol.messages import AddUp, Content, Done, Side
 from splitledger.protocol.models import Allocate, Buffer, TrunkModel
@@ -59,12 +61,17 @@ class Sums:
     _workers: Workers
     _waits: Waits
     _aside: Allocate | None = None
+    _further_buffers: int = 0
 
     def __post_init__(self) -> None:
         buffers = min(_MOST_BUFFERS, max(_FEWEST_BUFFERS, _MEMORY_BYTES // self._gradient_bytes))
-        self._memory = Recycler(self._gradient_bytes, buffers, self._aside)
+        self._memory = Recycler(self._gradient_bytes, buffers + self._further_buffers, self._aside)
         batches = 2 if buffers >= 2 * _FEWEST_BUFFERS else 1
         self._at_once = buffers // batches - 1  # beside the subtotal that they join
+        # A server that fetches leaves its other buffers to the subtotals that others send it.
+        self._fetched_at_once = max(1, self._at_once - 1)
+        self._at_once += self._further_buffers
+        self._sum_bytes = 0  # of the last
         # Fetching may wait for a server that is away, and must not hold up the answers.
         self._reading, self._fetching = asyncio.Semaphore(batches), asyncio.Semaphore(batches)
         self._shunned_until_s: dict[str, float] = {}
@@ -77,17 +84,20 @@ class Sums:
             asyncio.create_task(self._subtotal(share, side, turns[place // self._at_once]))
             for place, share in enumerate(shares)
         ]
+        spare = shared_memory.Spare()
         try:
+            if self._sum_bytes > SMALL_BYTES:
+                turns[0].set()
+                await self._workers.run(spare.prepare, self._sum_bytes)
             for turn in turns:
                 turn.set()
                 terms = [(1.0, subtotal) for subtotal in await every(coming[: self._at_once])]
-                total = await self._workers.run(
-                    self._model.add, total, terms, shared_memory.allocate
-                )
+                total = await self._workers.run(self._model.add, total, terms, spare.allocate)
                 del terms, coming[: self._at_once]
         finally:
             await stop(*coming)
         assert total is not None
+        self._sum_bytes = len(total)
         shunned_s = ((each, self._shunned_until_s.get(each, -math.inf)) for each in side.adders)
         differing = tuple(each for each, until_s in shunned_s if until_s >= began_s + SHUNNED_S)
         return Sum(total, await digest_by_chunks(total), differing)
@@ -153,8 +163,7 @@ class Sums:
 
     async def _fetch_and_add_up(self, steps: list[Saved]) -> Buffer:
         async with self._fetching:
-            # One buffer is left for the subtotal that another server sends meanwhile.
-            return await self._add_up(steps, self._fetch, max(1, self._at_once - 1))
+            return await self._add_up(steps, self._fetch, self._fetched_at_once)
 
     async def _add_up(
         self, steps: list[Saved], gradient_of: Callable[[Saved], Awaitable[Buffer]], at_once: int
