@@ -14,7 +14,7 @@ class Path:
 
     def __init__(self, queue_s: float = 0.02, lost_share: float = 0.0, noise: float = 0.0) -> None:
         self.bytes_s, self.most_bytes_s = LINK_BYTES_S, 2 * LINK_BYTES_S
-        self.late_share = self.jitter_s = 0.0  # as on a host that stalls the sender
+        self.late_share = self.jitter_s = self.swing_s = 0.0  # as on a host that stalls the sender
         self.knows_of_lateness = True
         self._most_s, self._lost_share, self._noise = queue_s, lost_share, noise
         self.speed, self._chance = Speed(), random.Random(0)
@@ -34,7 +34,8 @@ class Path:
             queue_s = self._queued / self.bytes_s + 0.02 * self._noise * self._chance.random()
             lost = over + sent * self._lost_share
             look = Look(int(sent + late - self._late), int(lost), queue_s + self.jitter_s, 0.02)
-            self.speed.note(self._at_s, look._replace(late_s=late_s * self.knows_of_lateness))
+            look = look._replace(late_s=late_s * self.knows_of_lateness, jitter_s=self.swing_s)
+            self.speed.note(self._at_s, look)
         return carried / (self.bytes_s * for_s), dropped / carried
 
 
@@ -81,6 +82,19 @@ def test_a_rate_that_falls_along_with_the_pace_does_not_drag_it_down() -> None:
     path.run(5)
     path.late_share, path.jitter_s, path.knows_of_lateness = 0.3, 0.01, False
     assert path.run(120)[0] > 0.6
+
+
+@pytest.mark.parametrize("knows", ["the jitter", "a likely speed"])
+def test_jitter_beside_small_windows_is_not_taken_for_the_paths_speed(knows: str) -> None:
+    path = Path()
+    path.most_bytes_s, path.jitter_s = LINK_BYTES_S / 10, 0.01
+    if knows == "the jitter":
+        path.swing_s = 0.005
+    else:
+        path.speed = Speed(LINK_BYTES_S)
+    path.run(0.5)
+    path.most_bytes_s = 2 * LINK_BYTES_S
+    assert path.run(0.2)[0] > 0.9
 
 
 def test_no_sender_catches_up_into_a_short_queue() -> None:

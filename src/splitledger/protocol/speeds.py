@@ -58,6 +58,8 @@ class Look(NamedTuple):
     round_trip_s: float
     windows_bytes_s: float = math.inf  # that their windows allow
     late_s: float = 0.0  # of its pace, which the sender has lost by its own fault
+    jitter_s: float = 0.0  # by which round trips differ from each other
+    is_busy: bool = False  # packets are on their way
 
 
 class _Round(NamedTuple):
@@ -67,7 +69,9 @@ class _Round(NamedTuple):
 
 
 class Speed:
-    def __init__(self) -> None:
+    def __init__(self, likely_bytes_s: float = 0.0) -> None:
+        """The node's other paths say what is `likely`, in case its first queue is only jitter."""
+        self._likely_bytes_s = likely_bytes_s
         self.bytes_s = 0.0  # until a round has ended
         self.full_s = -math.inf  # when it was last found full
         self.margin = 1.0
@@ -76,6 +80,7 @@ class Speed:
         self._gain, self._resting, self._next_rest = LEAST_GAIN, 0, SHORTEST_REST
         self._rates = collections.deque[float](maxlen=_LATELY)
         self._rested = collections.deque[_Round](maxlen=_LATELY)
+        self._jitter_s = 0.0
         self._late_s = self._busy_s = 0.0  # since the last round
         self._late_shares = collections.deque([0.0], maxlen=_LATELY)
         self._fell_from = 0.0, -math.inf  # a speed, and the round in which a queue alone lowered it
@@ -128,7 +133,9 @@ class Speed:
         arrived_bytes = sum(look.arrived_bytes for look in looks)
         lost_share = sum(look.lost_bytes for look in looks) / arrived_bytes
         is_lossy = lost_share > LOST_SHARE
-        has_queue = min(look.queue_s for look in looks[len(looks) // 2 :]) > QUEUE_S
+        jitter_s = statistics.fmean(look.jitter_s for look in looks)
+        self._jitter_s = jitter_s = max(jitter_s, self._jitter_s * (1 - 1 / _LATELY))
+        has_queue = min(look.queue_s for look in looks[len(looks) // 2 :]) > QUEUE_S + 2 * jitter_s
         is_full = (is_lossy or has_queue) and statistics.median(limits) > 0
         ended = _Round(arrived_bytes / sum(spans_s), is_full, is_lossy)
         self._late_shares.append(self._late_s / self._busy_s)
@@ -143,7 +150,8 @@ class Speed:
             self._rates.append(ended.bytes_s)
             self.bytes_s = max(self.bytes_s, sorted(self._rates)[-2:][0])
         if is_full and self.full_s == -math.inf:  # the rates before it were only of small windows
-            self.bytes_s, has_kept_up = max(self.bytes_s, ended.bytes_s), False
+            self.bytes_s = max(self.bytes_s, ended.bytes_s, self._likely_bytes_s * (not is_lossy))
+            has_kept_up = False
         if self._resting:
             self._rest(ended)
         elif has_kept_up:
@@ -154,6 +162,8 @@ class Speed:
             unnoticed_s = min(looks[-1].round_trip_s + sum(spans_s), _BURST_BYTES / self.bytes_s)
             risked_s = 0.0 if is_lossy else RISKED_S * SHORTEST_REST / self._resting
             self._gain = min(max(1 + risked_s / unnoticed_s, LEAST_GAIN), MOST_GAIN)
+        elif jitter_s > QUEUE_S / 4 and not is_full:  # which hides whether a small gain is kept up
+            self._gain = min(self._gain * LEAST_GAIN, MOST_GAIN)
         if is_full:
             self.full_s = at_s
         queue_s = max(look.queue_s for look in looks)

@@ -19,8 +19,9 @@ from array import array
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+from splitledger.config.timing import LOOK_S
 from splitledger.protocol.speeds import LEAST_CATCH_UP_S, RESTING_GAIN, Look, Speed
-from splitledger.transport.tuning import Tuning
+from splitledger.transport.tuning import Tuning, look_at
 
 # The cells of a path: when it is next free, its pace, how much lateness its sender may make up for,
 # and how much time that has lost in all. A link has the first two.
@@ -40,11 +41,11 @@ class Path:
     )
     lanes: list[Tuning] = field(default_factory=list)
     late_s: float = 0.0  # at the last look
+    renewed_s: float = -math.inf
 
     def look(self) -> Look:
         before_s, self.late_s = self.late_s, self.cells[LATE_S]
-        counted = _together([lane.look() for lane in self.lanes])
-        return counted._replace(late_s=self.late_s - before_s)
+        return look_at(self.lanes)._replace(late_s=self.late_s - before_s)
 
 
 @dataclass(eq=False)
@@ -74,7 +75,10 @@ class Link:
         return max(self._speed.bytes_s, self._fastest_bytes_s)
 
     def path_to(self, peer: str) -> Path:
-        return self._paths.setdefault(peer, Path())
+        if peer not in self._paths:
+            known = (e.speed.bytes_s for e in self._paths.values() if e.speed.full_s > -math.inf)
+            self._paths[peer] = Path(Speed(min(known, default=0.0)))
+        return self._paths[peer]
 
     @contextlib.contextmanager
     def sending(self, path: Path, rank: float) -> Iterator[Sender]:
@@ -113,10 +117,12 @@ class Link:
             path.speed.note(at_s, look, not may_be_to_blame or total.arrived_bytes < least)
             path.cells[BYTES_S] = path.speed.pace_bytes_s
             path.cells[CATCH_UP_S] = path.speed.catch_up_s
-            for lane in path.lanes:
-                lane.spare_it_the_pause(path.speed.bytes_s / len(path.lanes))
+            if at_s > path.renewed_s + LOOK_S:
+                path.renewed_s = at_s
+                for lane in path.lanes:
+                    lane.spare_it_the_pause(path.speed.bytes_s / len(path.lanes))
             is_sending = any(each.path is path for each in self._senders)
-            if not (is_sending or look.arrived_bytes or any(e.is_busy for e in path.lanes)):
+            if not (is_sending or look.arrived_bytes or look.is_busy):
                 self._busy.remove(path)
         self._fastest_bytes_s = max(path.speed.bytes_s for path in self._paths.values())
         least_bytes_s = RESTING_GAIN * self._speed.margin * self.bytes_s
@@ -128,6 +134,8 @@ class Link:
 
 def _together(looks: list[Look]) -> Look:
     """A queue that these share holds up all that are in use."""
+    if len(looks) == 1:
+        return looks[0]
     used = [look for look in looks if look.arrived_bytes]
     return Look(
         sum(look.arrived_bytes for look in looks),
@@ -136,4 +144,5 @@ def _together(looks: list[Look]) -> Look:
         max((look.round_trip_s for look in used), default=0.0),
         sum(look.windows_bytes_s for look in looks),
         max((look.late_s for look in looks), default=0.0),
+        min((look.jitter_s for look in used), default=0.0),
     )

@@ -165,8 +165,8 @@ static void scatter_pieces(Turn *turn, Py_buffer *path, Py_buffer *link) {
             book(path, now_s(), 0); /* time in which it had nothing to send is not made up for */
             continue;
         }
-        double its_turn_s = cell(link, FREE_S) - cell(&payload->more, LEAD_S);
-        double due_s = fmax(cell(path, FREE_S), its_turn_s), catch_up_s = cell(path, CATCH_UP_S);
+        double due_s = fmax(cell(path, FREE_S), cell(link, FREE_S) - cell(&payload->more, LEAD_S));
+        double catch_up_s = cell(path, CATCH_UP_S);
         if (due_s > at_s) {
             wait_for(turn, due_s - at_s);
             continue;
@@ -185,10 +185,10 @@ static void scatter_pieces(Turn *turn, Py_buffer *path, Py_buffer *link) {
         size_t end = least(ready_end(payload), start + blocks * BLOCK_BYTES);
         if (end <= start) /* it has just been given up */
             return;
-        double from_s = fmax(due_s, at_s - catch_up_s);
-        ((double *)path->buf)[LATE_S] += (end == ready_end(payload) ? at_s : from_s) - due_s;
-        book(path, fmax(its_turn_s - BURST_S, at_s - catch_up_s), (end - start) / cell(path, BYTES_S));
-        book(link, from_s, (end - start) / cell(link, BYTES_S));
+        double from_s = at_s - catch_up_s;
+        ((double *)path->buf)[LATE_S] += fmax(0, (end == ready_end(payload) ? at_s : from_s) - due_s);
+        book(path, from_s, (end - start) / cell(path, BYTES_S));
+        book(link, from_s + BURST_S, (end - start) / cell(link, BYTES_S));
         fails(turn, lane, write_piece(lane, payload, start, end));
         release_if_empty(&lane->outgoing);
         ((double *)payload->more.buf)[SENT] = end;

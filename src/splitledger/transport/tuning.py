@@ -4,6 +4,7 @@ None of this needs a privilege.
 """
 
 import contextlib
+import math
 import socket
 import struct
 import time
@@ -12,8 +13,8 @@ from splitledger.protocol.speeds import Look
 
 _TCP_NOTSENT_LOWAT = 25  # from <linux/tcp.h>, as not every Python names it
 _PACING_RATE = struct.Struct("104xQ")  # in `struct tcp_info`
-# Likewise: snd_mss, unacked, sacked, rtt, snd_cwnd, total_retrans, bytes_acked and min_rtt.
-_COUNTERS = struct.Struct("16xI4xII36xI8xI16xI16xQ20xI")
+# Likewise: snd_mss, unacked, sacked, rtt, rttvar, snd_cwnd, total_retrans, bytes_acked and min_rtt.
+_COUNTERS = struct.Struct("16xI4xII36xII4xI16xI16xQ20xI")
 _CONGESTION = socket.IPPROTO_TCP, socket.TCP_CONGESTION
 _WINDOW_BYTES = 4 << 20
 RENEW_BBR_S = 8.0  # it pauses after 10 s
@@ -23,16 +24,16 @@ _FEW_BYTES = 1 << 10  # so little is keepalives, whose acknowledgements are dela
 
 class Tuning:
     def __init__(self, plain: socket.socket) -> None:
-        self._plain = plain
-        self._backlog_bytes = self._arrived_bytes = self._lost_packets = 0
+        self.plain = plain
+        self.arrived_bytes = self.lost_packets = 0  # at the last look
+        self._backlog_bytes = 0
         self._is_window_open = False
         self._renewed_s = time.monotonic()
-        self.is_busy = False  # it had packets on their way at the last look
 
     def limit_backlog(self, size_bytes: int) -> None:
         """Has the kernel take no more than this beyond what it has put on the wire."""
-        if size_bytes != self._backlog_bytes and self._plain.family != socket.AF_UNIX:
-            self._plain.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, size_bytes)
+        if size_bytes != self._backlog_bytes and self.plain.family != socket.AF_UNIX:
+            self.plain.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, size_bytes)
             self._backlog_bytes = size_bytes
 
     def open_window(self) -> None:
@@ -42,26 +43,8 @@ class Tuning:
         """
         if not self._is_window_open:
             for least_bytes in _WINDOW_BYTES, 1:
-                self._plain.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, least_bytes)
+                self.plain.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, least_bytes)
             self._is_window_open = True
-
-    def look(self) -> Look:
-        try:
-            facts = self._plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _COUNTERS.size)
-        except OSError:  # it is closed, or this kernel does not tell
-            facts = b""
-        packet_bytes, unacked, sacked, trip_us, window, lost, acked_bytes, least_us = (
-            _COUNTERS.unpack(facts.ljust(_COUNTERS.size, b"\0"))
-        )
-        arrived_bytes = max(self._arrived_bytes, acked_bytes + sacked * packet_bytes)
-        new_bytes, self._arrived_bytes = arrived_bytes - self._arrived_bytes, arrived_bytes
-        lost_bytes, self._lost_packets = (lost - self._lost_packets) * packet_bytes, lost
-        self.is_busy = unacked > 1
-        new_bytes = new_bytes if new_bytes > _FEW_BYTES else 0
-        window_bytes_s = 1e6 * window * packet_bytes / max(1, least_us)
-        return Look(
-            new_bytes, lost_bytes, (trip_us - least_us) / 1e6, least_us / 1e6, window_bytes_s
-        )
 
     def spare_it_the_pause(self, bytes_s: float) -> None:
         """Starts BBR afresh, if that is this connection's algorithm and our pace is its limit.
@@ -74,8 +57,8 @@ class Tuning:
         if time.monotonic() < self._renewed_s + RENEW_BBR_S:
             return
         with contextlib.suppress(OSError):  # it is closed, or this kernel cannot
-            algorithm = self._plain.getsockopt(*_CONGESTION, 16).rstrip(b"\0")
-            facts = self._plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _PACING_RATE.size)
+            algorithm = self.plain.getsockopt(*_CONGESTION, 16).rstrip(b"\0")
+            facts = self.plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _PACING_RATE.size)
             is_at_our_pace = _PACING_RATE.unpack(facts)[0] >= _NEAR_THE_PACE * bytes_s
             if algorithm != b"bbr" or is_at_our_pace:
                 self._renewed_s = time.monotonic()
@@ -83,4 +66,39 @@ class Tuning:
                 with socket.socket() as trial:  # raises if we would not be allowed to return to it
                     trial.setsockopt(*_CONGESTION, algorithm)
                 for each in b"reno", algorithm:
-                    self._plain.setsockopt(*_CONGESTION, each)
+                    self.plain.setsockopt(*_CONGESTION, each)
+
+
+def look_at(lanes: list[Tuning]) -> Look:
+    """Adds up their counters. It is one plain loop, as it runs every few milliseconds."""
+    arrived_bytes = lost_bytes = round_trip_us = 0
+    queue_us, jitter_us, windows_bytes_s, is_busy = math.inf, math.inf, 0.0, False
+    for lane in lanes:
+        try:
+            facts = lane.plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _COUNTERS.size)
+            (
+                packet_bytes,
+                unacked,
+                sacked,
+                trip_us,
+                swing_us,
+                window,
+                lost,
+                acked_bytes,
+                least_us,
+            ) = _COUNTERS.unpack(facts)
+        except (OSError, struct.error):  # it is closed, or this kernel does not tell
+            continue
+        if (new_bytes := acked_bytes + sacked * packet_bytes - lane.arrived_bytes) > 0:
+            lane.arrived_bytes += new_bytes
+        if new_bytes > _FEW_BYTES:
+            arrived_bytes += new_bytes
+            queue_us = min(queue_us, trip_us - least_us)  # as one that they share holds up all
+            jitter_us = min(jitter_us, swing_us)
+            round_trip_us = max(round_trip_us, least_us)
+        lost_bytes, lane.lost_packets = lost_bytes + (lost - lane.lost_packets) * packet_bytes, lost
+        windows_bytes_s += 1e6 * window * packet_bytes / (least_us or 1)
+        is_busy |= unacked > 1
+    queue_s, jitter_s = (queue_us / 1e6, jitter_us / 1e6) if arrived_bytes else (0.0, 0.0)
+    counted = arrived_bytes, lost_bytes, queue_s, round_trip_us / 1e6, windows_bytes_s
+    return Look(*counted, jitter_s=jitter_s, is_busy=is_busy)
