@@ -246,6 +246,16 @@ def test_a_thin_link_spaces_only_its_own_sites_grants() -> None:
     assert server.grant(5) == "babaa"
 
 
+@pytest.mark.parametrize(("unanswered", "holders"), [(1, "aa"), (2, "aaa"), (3, "aaa")])
+def test_an_idle_uplink_gets_a_grant_unless_downloads_queue(unanswered: int, holders: str) -> None:
+    server = Server()
+    for claim in server.ask_all("a" * unanswered):
+        server.grant(0)
+        claim.is_uploaded = True
+    server.ask("a", crossing_s=1)
+    assert server.grant(0.5) == holders
+
+
 # The memory.
 
 

@@ -223,7 +223,9 @@ class Timetable:
                 continue
             own = [step for step in steps if step.hospital == claim.hospital]
             spacing_s, weight = self._spacing_s(claim.hospital, now)
-            crossed_s = site.started_s + HEADROOM * claim.crossing_s if own else -math.inf
+            crossed_s = site.started_s + HEADROOM * claim.crossing_s
+            if all(step.is_uploaded for step in own) and sum(not s.is_answered for s in own) <= 2:
+                crossed_s = -math.inf  # its uplink is idle, and its downlink keeps up
             held_by[claim.hospital] = "link" if now_s < crossed_s else "spacing"
             if self._is_before(max(site.paced_s + spacing_s, crossed_s), now_s):
                 continue
