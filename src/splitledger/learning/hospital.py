@@ -2,6 +2,7 @@
 
 import functools
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -159,9 +160,7 @@ class BottomAndHead:
             # The network learns the noise in its labels by heart, which a gain would amplify.
             record[GAIN] = torch.zeros_like(weights[GAIN])
         given = weights, images, labels, key, record, self._has_zeros_sent(len(labels))
-        begun = _Pass(self._network, self._bottom, self.loss, *given)
-        self.reading.read_the_next()
-        return begun
+        return _Pass(self._network, self._bottom, self.loss, *given, self.reading.read_the_next)
 
     def is_finite_alone(self, batch: int) -> bool:
         """Tries a batch on the first weights and with no trunk, so only its studies can fail."""
@@ -316,8 +315,9 @@ class _Pass:
         key: tuple[draws.Key, ...],
         record: Tensors,  # goes with the gradient, in place of any tensor of the same name
         with_zeros: bool,
+        once_made: Callable[[], None],  # for work that would hold up the activations
     ) -> None:
-        self._record = record
+        self._record, self._once_made = record, once_made
         self._network, self._loss, self._weights, self._key = network, loss, weights, key
         self._targets = torch.tensor(labels)
         require_finite(_AT_THE_START, [weights[name] for name in bottom.initial])
@@ -347,6 +347,7 @@ class _Pass:
     def activations(self) -> memoryview:
         if self._last:
             self._last.forward_until(self._last.studies)
+        self._once_made()
         return self._sent
 
     def leaving(self) -> tuple[memoryview, Making]:
@@ -355,6 +356,8 @@ class _Pass:
     def _make(self, size_bytes: int) -> None:
         if self._last and self._network.wire.is_plain:
             self._last.forward_until(math.ceil(size_bytes / self._network.cut.activation_bytes))
+        if size_bytes >= len(self._sent):
+            self._once_made()
 
     def arriving(self, into: memoryview) -> Arriving:
         wire = self._network.wire
