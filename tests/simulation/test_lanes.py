@@ -12,7 +12,7 @@ from splitledger.config.timing import timing
 from splitledger.protocol import pieces
 from splitledger.protocol.messages import Activations, Lane
 from splitledger.protocol.ports import LinkError
-from splitledger.trunk.passes.lanes import _Pools
+from splitledger.trunk.passes.lanes import Lanes, _Pools
 from tests.simulation import model
 from tests.simulation.machines import Alliance
 from tests.simulation.network import End, FakeNetwork
@@ -25,7 +25,7 @@ from tests.simulation.test_slow_passes import outcomes
 
 @contextlib.contextmanager
 def in_pieces(
-    patch: pytest.MonkeyPatch, passes: int = 64, hospitals: int = 1
+    patch: pytest.MonkeyPatch, passes: int = 64, hospitals: int = 1, in_flight: int = 4
 ) -> Iterator[tuple[Alliance, list[int]]]:
     """Also yields how many lanes each upload has had."""
     patch.setattr(pieces, "BLOCK_BYTES", 16)
@@ -33,7 +33,7 @@ def in_pieces(
     job = Job(
         studies=(320_000,) * hospitals, trunk_servers=3, lease_s=30.0, trunk_memory_mib=passes
     )
-    with training(job) as alliance:
+    with training(replace(job, in_flight=in_flight)) as alliance:
         tap, opened, widths = alliance.wires.tap, list[tuple[str, Lane]](), list[int]()
 
         def watch(end: End, message: object, payload: bytes) -> None:
@@ -164,3 +164,17 @@ def test_lanes_that_their_server_no_longer_knows_are_replaced(monkeypatch) -> No
         alliance.world.run(lambda: alliance.world.now_s > 45)
         refused = outcomes(alliance).total() - outcomes(alliance)["saved"]
         assert 1 <= refused <= len(known) * alliance.shape.job.in_flight
+
+
+def test_nor_do_they_cost_a_step_that_is_granted_after_the_reboot(monkeypatch) -> None:
+    payloads, rebooted = Lanes.payloads, []
+
+    def after_a_reboot(lanes: Lanes, channel: End):
+        if len(widths) == 10 and not rebooted:
+            rebooted.append([*lanes._sites.pop(channel.peer).down])
+        return payloads(lanes, channel)
+
+    with in_pieces(monkeypatch, in_flight=1) as (alliance, widths):
+        monkeypatch.setattr(Lanes, "payloads", after_a_reboot)
+        alliance.world.run(lambda: len(widths) > 20)
+        assert rebooted[0] and outcomes(alliance).keys() == {"saved"}

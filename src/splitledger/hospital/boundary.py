@@ -222,6 +222,7 @@ class Outlet:
         made.put_nowait(payload if isinstance(payload, Parcel) else payload.made)
 
         async def make() -> None:
+            await asyncio.sleep(0)  # in which the first part's line goes to the disk
             while isinstance(payload, Unfinished) and not payload.is_whole:
                 assert workers
                 made.put_nowait(await workers.run(payload.make_more))
@@ -238,7 +239,7 @@ class Outlet:
                     await self._channel.send(checked)
                 yield size_bytes
 
-        await both(make(), pool.send(ticket, payload.data, cleared=recorded()))
+        await both(pool.send(ticket, payload.data, cleared=recorded()), make())
 
     def _checked(self, message: Outgoing, size_bytes: int | None) -> Outgoing:
         message, kind = self._declared(message), type(message)
@@ -345,6 +346,7 @@ class Exchange:
     async def ask(self, request: Ask | Recompute) -> Redirect | None:
         self._channel.bear(self._lanes.queue_s)
         self._comes_back = not isinstance(request, Recompute) or request.backward
+        accepted = self._lanes.accepted_by(self._channel.peer)
         await self._outlet.send(request)
         reach("hospital.asked")
         answer, server = await self._channel.receive_any(), self._channel.peer
@@ -354,6 +356,9 @@ class Exchange:
             raise MiscomputedError(answer)
         if not isinstance(answer, Grant):
             raise LinkError(f"{server} sent {type(answer).__name__}, not Grant")
+        for lane, opened in accepted.items():
+            if lane not in answer.pools:
+                opened.retire()
         self._ticket, self._takes_pieces = answer.ticket or 0, answer.ticket is not None
         return None
 
@@ -458,15 +463,18 @@ class Exchange:
         began_s, ticket, into = now_s(), self._ticket, aligned_buffer(self._gradient_bytes)
 
         async def turn_back(pool: int | None = None) -> None:
-            nonlocal began_s
             await self._outlet.send(FeatureGradient(pool), Parcel.of(feature_gradient))
             reach("hospital.turned")
+
+        async def hear() -> None:
+            nonlocal began_s
             self.said, began_s = await self._channel.receive(ActivationGradient), now_s()
 
         async def in_pieces(down: Opened[Incoming]) -> None:
+            await turn_back(down.name)  # first, as the rest has a round trip in which to get ready
             receiving = asyncio.create_task(down.pool.receive(ticket, into, arriving_in(into)))
             try:
-                await turn_back(down.name)
+                await hear()
                 if not receiving.done():  # nothing else may come now, and a `Failure` raises
                     await race(asyncio.wait([receiving]), self._channel.receive(Failure))
                 await receiving
@@ -482,6 +490,7 @@ class Exchange:
             if self._lanes.downloads.is_thin:
                 await self._turn.enter_async_context(self._lanes.downloads.turn(_THIN_TURN))
             await turn_back()
+            await hear()
             await self._channel.receive_payload(self._gradient_bytes, into)
         if into:  # with one model there is none, which says nothing of the link
             self.download_s = self._lanes.downloads.note(now_s() - began_s, bool(down))

@@ -170,6 +170,14 @@ class Lanes:
         server = channel.peer
         return self._pool(self._down, new, channel, Lane(ticket, is_up=False), size_bytes)
 
+    def accepted_by(self, server: str) -> dict[Lane, Opened[Any]]:
+        """Returns the pools that any later `Grant` of this server must name."""
+        both: dict[bool, Opened[Any] | None] = {
+            True: self._up.get(server),
+            False: self._down.get(server),
+        }
+        return {Lane(of.name, is_up): of for is_up, of in both.items() if of and of.accepted}
+
     @contextlib.contextmanager
     def expecting(self, server: str, ticket: int) -> Iterator[None]:
         """Keeps the pieces of this download, even if they come before it is being received."""

@@ -132,6 +132,7 @@ class Measured(Tagged, frozen=True):
 
 class Grant(Tagged, frozen=True):
     ticket: Number | None = None  # which names the pass in its pieces, if the server takes any
+    pools: tuple["Lane", ...] = ()  # that the hospital has there. A reboot forgets them silently.
 
 
 class Redirect(Tagged, frozen=True):

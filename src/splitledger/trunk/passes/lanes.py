@@ -40,6 +40,9 @@ class _Pools(Generic[P]):
         self._new = new
         self._open: dict[int, tuple[P, list[Channel]]] = {}
 
+    def __iter__(self) -> Iterator[int]:
+        return iter(self._open)
+
     def named(self, name: int) -> P:
         if name not in self._open:
             raise LinkError("the hospital's lanes have been closed")
@@ -87,8 +90,9 @@ class Lanes:
         """Gives the pass in this conversation a ticket, for the block."""
         site, ticket = self._sites[channel.peer], next(self._tickets) % MOST_NUMBER
         site.expected.add(ticket)
+        pools = *(Lane(name, True) for name in site.up), *(Lane(name, False) for name in site.down)
         try:
-            yield Payloads(site, channel, ticket, Grant(ticket if self._has_pools else None))
+            yield Payloads(site, channel, ticket, Grant(ticket if self._has_pools else None, pools))
         finally:
             site.expected.discard(ticket)
 
