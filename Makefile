@@ -24,12 +24,12 @@ apt_install = $(if $(shell command -v apt-get), \
 	@echo "There is no apt-get here. Install what Debian calls: $(1)" >&2; exit 1)
 
 .PHONY: demo test docs reference drills mutants promises bench wheel lint install system-packages browser container-tools \
-	monitoring-tools namespace-tools openssl
+	monitoring-tools pacs-tools namespace-tools openssl
 
 demo: install  ## trains a small alliance, kills nodes on the way, and checks the promises
 	$(BIN)/python examples/demo.py
 
-test: lint docs browser monitoring-tools  ## everything but the full-size and timed checks
+test: lint docs browser monitoring-tools pacs-tools  ## everything but the full-size and timed checks
 	$(BIN)/pytest -n $(WORKERS) --dist worksteal
 
 docs: install  ## builds the documentation into build/site/index.html; a warning is an error
@@ -95,6 +95,10 @@ browser: | system-packages  # the console is tested in a real one
 
 monitoring-tools: | system-packages  # the alerts are tested in a real Prometheus
 	$(if $(shell command -v prometheus && command -v promtool),,$(call apt_install,prometheus))
+
+pacs-tools: | system-packages  # `scans.dicomweb` is tested against a real Orthanc
+	$(if $(wildcard /usr/share/orthanc/plugins/libOrthancDicomWeb.so),, \
+		$(call apt_install,orthanc orthanc-dicomweb))
 
 namespace-tools: | system-packages  # each machine of `make promises` is a network namespace
 	$(if $(shell for tool in ip tc unshare nsenter; \

@@ -216,6 +216,7 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [One gate](one-gate.md) | a verdict for each message, from the present policy | restarting from `serve`; the operator's word on the bottom |
 | [Fixed lists](fixed-lists.md) | a manifest of keyed names, applied before any row is read | a copy of the table; the record of sides |
 | [Dropping patients](dropping-patients.md) | a stand-in in each batch, and a checkpoint with the credentials | shorter batches; requiring a mirror |
+| [Scans in a PACS](pacs.md) | decoded scans and notes in the cache; addresses from the machine's own list | a copy of the originals; a login that `[scans]` names |
 | [Newcomers](newcomers.md) | an invitation in the queue; sites that ask say so beforehand | asking every site; a new plan |
 | [Moving a hospital](moving.md) | a sealed hand-over that counts for one start | trusting a quorum of zones |
 | [Missing labels](missing-labels.md) | a fair draw, with a noisy count | a third answer; refusing blanks |

@@ -35,6 +35,14 @@ class AgainstPolicyError(BadInputError):
     """A job breaks a hospital's terms. No other error is a reason to decline the job."""
 
 
+class SourceError(BadInputError):
+    """What is wrong is the place that all the scans come from, and not any one scan."""
+
+
+class UnansweredError(ConnectionError):
+    """A server of the site's own, such as its PACS, is down or busy."""
+
+
 class FatalError(Exception):
     """The run cannot go on safely, and starting it again will not help. The message says why."""
 
@@ -102,6 +110,8 @@ def is_passing(error: BaseException | None) -> bool:
     """Whether the machine ran short or faltered, which says nothing of what was asked of it."""
     if isinstance(error, BadInputError):
         return is_passing(error.__context__)
+    if isinstance(error, UnansweredError):
+        return True
     if isinstance(error, RuntimeError):
         return str(error) in _ONEDNN_SHORTAGES or any(each in str(error) for each in _SHORTAGES)
     if isinstance(error, OSError) and error.errno and type(error).__module__ == "builtins":

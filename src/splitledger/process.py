@@ -15,7 +15,7 @@ from typing import Any
 from splitledger.concurrency import Waits, first_cause, race
 from splitledger.config.chosen import USABLE_SHARE
 from splitledger.config.timing import LOOK_S
-from splitledger.errors import StartAgainError, is_passing
+from splitledger.errors import StartAgainError, UnansweredError, is_passing
 from splitledger.protocol.ports import Args, DamagedError, R
 from splitledger.storage import memory, room
 from splitledger.storage.bad_sectors import BadSectors
@@ -144,6 +144,9 @@ async def _outlive_damage(
                 damage = cause
             elif isinstance(cause, StartAgainError):
                 log.info("restarts, because %s", cause)
+            elif isinstance(cause, UnansweredError):
+                with waits.on(f"its scans ({cause})"):
+                    await asyncio.sleep(2 * Waits.NOTICE_S)
             elif isinstance(cause, OSError) or is_passing(cause):
                 has_failed = True
                 log.warning("cannot use the disk or memory, and will restart: %r", cause)

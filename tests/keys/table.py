@@ -141,6 +141,9 @@ ROWS = [
     Refused("scans.folder", "site", DATASET, "either `folder` or `dataset`"),
     Acts("scans.labels", "elsewhere/labels.csv", FOLDER, READ, {"spot": lambda n: n // 2 % 2}),
     Refused("scans.labels", "site/labels.csv", DATASET, NO_FOLDER),
+    # tests/scans/test_pacs.py shows what these two bring about.
+    Refused("scans.dicomweb", "https://pacs.invalid/dicom-web", DATASET, "no `dataset`"),
+    Refused("scans.dicomweb_only", {"ViewPosition": "PA"}, FOLDER, "is for a PACS"),
     Acts("scans.dataset", "keyed:others", DATASET, READ),
     Acts(
         "scans.path", "apart", DATASET | {"scans.dataset": "listed:items", "scans.path": None}, READ

@@ -3,6 +3,8 @@
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
+from msgspec.structs import replace
+
 from splitledger.audit.disks import read_hospital_state
 from splitledger.audit.log import Log
 from splitledger.config.folder import RunFolder
@@ -42,6 +44,13 @@ def open_trunk(folder: RunFolder, log: Log) -> TrunkModel:
     if log.state.terms:
         log.state.terms.require(own)
     return trunk
+
+
+def with_pacs_cache(job: Job, folder: RunFolder) -> Job:
+    """A check decodes files again, but spares a PACS what the hospitals have already fetched."""
+    if not (job.scans and job.scans.dicomweb):
+        return job
+    return replace(job, scans=job.scans.cached_in(folder.cache("{hospital}")))
 
 
 def open_hospital(

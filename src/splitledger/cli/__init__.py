@@ -24,6 +24,7 @@ from splitledger.errors import (
     ExpiredError,
     FatalError,
     PendingError,
+    UnansweredError,
     UncheckedError,
 )
 from splitledger.monitoring import escaping, logs
@@ -70,6 +71,8 @@ def main() -> None:
         _fail(2, str(error))
     except BadInputError as error:
         _give_up(2, str(error))
+    except UnansweredError as error:
+        _fail(1, f"{error} Check the address and the server, and run the command again.")
     except UncheckedError as error:
         _fail(UNCHECKED_STATUS, str(error))
     except FatalError as error:

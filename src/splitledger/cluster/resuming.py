@@ -18,7 +18,7 @@ from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job, difference
 from splitledger.config.node import NodeConfig
-from splitledger.config.scans import PATHS, Scans
+from splitledger.config.scans import PLACES, Scans
 from splitledger.data import sides
 from splitledger.data.opening import open_held, open_studies
 from splitledger.errors import BadInputError, FatalError, is_passing
@@ -50,7 +50,7 @@ def other_source(job: Job, logbook: Logbook, is_the_folders: bool) -> str | None
 
 def _settings(scans: Scans | None) -> str:
     given = msgspec.structs.asdict(scans) if scans else {}
-    kept = {key: value for key, value in given.items() if key not in PATHS and value is not None}
+    kept = {key: value for key, value in given.items() if key not in PLACES and value is not None}
     spelt = {f"scans.{key}": msgspec.json.encode(value).decode() for key, value in kept.items()}
     return msgspec.json.encode(spelt).decode()
 
@@ -96,7 +96,7 @@ def follow_scans(job: Job, folder: RunFolder, logbook: Logbook) -> None:
             continue
         moved = config.scans.with_paths(functools.partial(_followed, was, folder))
         then, now = logbook.scans.of(name), job.scans.of(name)
-        ours = [key for key in PATHS if getattr(config.scans, key) == getattr(then, key)]
+        ours = [key for key in PLACES if getattr(config.scans, key) == getattr(then, key)]
         scans = replace(moved, **{key: getattr(now, key) for key in ours})
         if logbook.is_over and replace(scans, cache=moved.cache) != moved:
             _require_unchanged(job.grown(logbook.admitted), folder, name, scans.within(path.parent))

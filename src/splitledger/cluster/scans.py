@@ -14,7 +14,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.data.opening import inherited_sides, open_own, open_studies, warnings_of
 from splitledger.data.sides import Past, joined
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, UnansweredError
 from splitledger.results.records import first_past
 
 log = logging.getLogger(__name__)
@@ -39,6 +39,8 @@ def check_scans(job: Job, folder: RunFolder) -> dict[str, tuple[int, int]]:
             own = open_own(replace(job, scans=scans), name, past)
         except BadInputError as error:
             problems.append((name, str(error)))
+        except UnansweredError:  # which is no fault of the job
+            raise
         except OSError as error:
             fix = "Check the disk or the share that holds them, and run the command again."
             problems.append((name, f"{name}'s scans cannot be read ({error}). {fix}"))

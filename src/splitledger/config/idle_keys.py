@@ -21,7 +21,7 @@ from splitledger.config.files import Section
 from splitledger.config.job import Job
 from splitledger.config.names import plain
 from splitledger.config.network import FEWEST_WITHOUT_ZEROS, STAND_IN
-from splitledger.config.scans import PATHS, Scans
+from splitledger.config.scans import PLACES, Scans
 from splitledger.config.versions import THIRD
 from splitledger.errors import BadInputError
 
@@ -89,7 +89,7 @@ def refuse_other_scans(job: Job, job_file: Path, provisioned: Scans | None) -> N
     if job.scans is None:
         return
     # The one model's window travels as `data.window`.
-    free = {*PATHS, "dataset", *(["window"] if job.data.window == job.scans.window else ())}
+    free = {*PLACES, "dataset", *(["window"] if job.data.window == job.scans.window else ())}
     why = "no job can change how a hospital reads its scans"
     fix = "Remove the key, and ask each hospital to set it under `[scans]` in its node file."
     idle = (

@@ -11,12 +11,23 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 from msgspec import Meta
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from splitledger.config.files import Section, read_toml
 from splitledger.config.names import plain
+from splitledger.errors import BadInputError
 
 PATHS = ("folder", "labels", "path", "cache")
+PLACES = (*PATHS, "dicomweb")  # which may change under a run, as long as the studies do not
+
+_ADDRESS = re.compile(
+    r"https?://(\[[0-9a-fA-F:.]+\]|[\w.{}-]+)(:\d{1,5})?(/[\w.~%{}=:+/-]*)?", re.A
+)
+_IN_A_PATH = re.compile(r"(^|/)https?:/", re.IGNORECASE)  # where one slash of two may be lost
+NO_FOLDER = (
+    "A PACS is not a folder. Put its address in `scans.dicomweb`, and the table in `scans.labels`: "
+    "see docs/how-to/scans.md#read-from-a-pacs."
+)
 
 # `val` chooses the best epoch, and is what a job reports. Only `--split test` reads `test`.
 Split = Literal["train", "val", "test"]
@@ -38,6 +49,12 @@ class Scans(Section, frozen=True, kw_only=True):
 
     labels: str | None = None
     """The table of labels. The default is `labels.csv` in `folder`."""
+
+    dicomweb: str | None = None
+    """The address of the PACS that has the scans. See docs/how-to/scans.md#read-from-a-pacs."""
+
+    dicomweb_only: dict[str, Choices] | None = None
+    """The images to read of a study in the PACS, such as `{ ViewPosition = ["AP", "PA"] }`."""
 
     dataset: Annotated[str, Meta(pattern=r"^\w+(\.\w+)*:\w+$")] | None = None
     """Instead of `folder`: a function that returns a `Dataset`, as `module:function`."""
@@ -148,6 +165,7 @@ class Scans(Section, frozen=True, kw_only=True):
     job's."""
 
     def __post_init__(self) -> None:
+        self._check_pacs()
         if (self.folder is None) == (self.dataset is None):
             raise ValueError("give either `folder` or `dataset`.")
         if self.dataset and self.only:
@@ -164,6 +182,31 @@ class Scans(Section, frozen=True, kw_only=True):
             )
         check_window(self.window)
 
+    def _check_pacs(self) -> None:
+        """No message repeats the address, which may have a password in it."""
+        if self.folder and is_an_address(self.folder):
+            raise ValueError(f"`folder` is a web address. {NO_FOLDER}")
+        if self.dicomweb is None:
+            if self.dicomweb_only:
+                raise ValueError("`dicomweb_only` is for a PACS. Remove it, or set `dicomweb`.")
+            return
+        if not _ADDRESS.fullmatch(self.dicomweb):
+            raise ValueError(
+                "`dicomweb` must be an address such as https://pacs.example.org/dicom-web, with no "
+                "password, token or query: see docs/how-to/scans.md#read-from-a-pacs."
+            )
+        if self.dataset or not (self.folder or self.labels):
+            raise ValueError("`dicomweb` needs a table in `labels`, and no `dataset`.")
+        if not self.folder:  # which then has the table and any masks, and no scan
+            force_setattr(self, "folder", str(Path(str(self.labels)).parent))
+
+    @property
+    def table(self) -> str:
+        return self.labels or str(Path(str(self.folder), "labels.csv"))
+
+    def without_pacs(self) -> "Scans":
+        return replace(self, dicomweb=None, dicomweb_only=None)
+
     def uncertain_of(self, finding: str) -> Meaning:
         """Returns what a label of -1 means for this finding."""
         return _meaning_of(finding, self.uncertain)
@@ -177,7 +220,10 @@ class Scans(Section, frozen=True, kw_only=True):
         return self.with_paths(lambda path: str((folder / path).resolve()))
 
     def of(self, hospital: str) -> "Scans":
-        return self.with_paths(lambda path: path.replace("{hospital}", hospital))
+        own = replace(
+            self, dicomweb=self.dicomweb and self.dicomweb.replace("{hospital}", hospital)
+        )
+        return own.with_paths(lambda path: path.replace("{hospital}", hospital))
 
     def cached_in(self, folder: Path) -> "Scans":
         """Unless it names a cache itself."""
@@ -192,6 +238,10 @@ def _meaning_of(finding: str, given: Meaning | dict[str, Meaning]) -> Meaning:
     if isinstance(given, str):
         return given
     return {plain(name): meaning for name, meaning in given.items()}.get(plain(finding), "unknown")
+
+
+def is_an_address(path: str) -> bool:
+    return bool(_IN_A_PATH.search(path))
 
 
 def line_for(key: str, value: str | list[str]) -> str:
@@ -211,6 +261,11 @@ class _OnlyScans(Section, frozen=True, kw_only=True):
     scans: Scans
 
 
+def refuse_address(place: str) -> None:
+    if is_an_address(place):
+        raise BadInputError(f"As SCANS, name a TOML file with a table `[scans]`. {NO_FOLDER}")
+
+
 def scans_named(place: str, labels: Path | None, like: Scans | None = None) -> Scans:
     """Returns what a command's SCANS names: a folder, a `Dataset`, or a file with `[scans]`.
 
@@ -219,7 +274,9 @@ def scans_named(place: str, labels: Path | None, like: Scans | None = None) -> S
     if place.endswith(".toml") and not Path(place).is_dir():
         scans = read_toml(Path(place), _OnlyScans).scans.within(Path(place).parent)
         return replace(scans, labels=str(labels.resolve()) if labels else scans.labels)
-    like = replace(like or Scans(folder=place), cache=None, test_share=None, folds=None, fold=None)
+    refuse_address(place)
+    like = like.without_pacs() if like else Scans(folder=place)
+    like = replace(like, cache=None, test_share=None, folds=None, fold=None)
     if re.fullmatch(r"\w+(\.\w+)*:\w+", place):
         return replace(
             like, folder=None, only=None, split=None, dataset=place, path=str(Path.cwd())

@@ -5,6 +5,8 @@ Start with `opening.py`, which gives a hospital whichever of three kinds its job
     made up         synthetic.py, from the shapes in chest.py
     a public set    medmnist.py
     its own         own_studies.py. sources.py lists them, and scan_folder.py finds their files.
+                    pacs.py finds them in a PACS, with pacs_images.py, pacs_search.py and
+                    dicomweb.py.
                     tables.py reads the labels, with sheets.py, cells.py, names.py and patients.py.
                     images.py decodes one, with dicom.py, nifti.py, flat.py and pictures.py, and
                     decoders.py many at once. cache.py keeps the results, split.py holds some out,

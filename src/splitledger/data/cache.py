@@ -27,6 +27,7 @@ from splitledger.whole_files import files_in, sync_folder
 _DIGEST_BYTES = 16
 _HEADER = struct.Struct(9 * f"{_DIGEST_BYTES}s")
 _NOBODY = bytes(_DIGEST_BYTES)
+_NOTE = b"note"  # as a stamp
 
 
 class Known(NamedTuple):
@@ -61,7 +62,23 @@ class Cache:
         return np.frombuffer(scan, np.float32) if digest(scan) == expected else None
 
     def write(self, name: str, stamp: bytes, scan: Floats, known: Known) -> None:
-        path, content = Path(self._path(name)), scan.tobytes()
+        self._write(name, stamp, scan.tobytes(), known)
+
+    def note(self, name: str) -> bytes | None:
+        """Returns what `write_note` was given, if that is still whole."""
+        stored = self._content(name)
+        header, content = stored[: _HEADER.size], stored[_HEADER.size :]
+        is_whole = content and header == _header(_NOTE, known := _known_in(header))
+        return content if is_whole and known.digest == digest(content) else None
+
+    def write_note(
+        self, name: str, content: bytes, patient: bytes | None, file: bytes | None
+    ) -> None:
+        """Keeps something else about a scan, which `delete` knows as it knows that scan."""
+        self._write(name, _NOTE, content, Known(digest(content), _NOBODY, patient, file, None))
+
+    def _write(self, name: str, stamp: bytes, content: bytes, known: Known) -> None:
+        path = Path(self._path(name))
         try:
             if not path.parent.is_dir():
                 self._folder.mkdir(0o700, parents=True, exist_ok=True)  # it holds patient data

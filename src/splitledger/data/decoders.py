@@ -13,7 +13,7 @@ from typing import TypeVar
 
 import numpy as np
 
-from splitledger.errors import BadInputError, is_passing
+from splitledger.errors import BadInputError, SourceError, is_passing
 from splitledger.learning.studies import Floats, Shape
 
 Decode = Callable[[], Floats]
@@ -90,6 +90,8 @@ def attempt(decode: Decode) -> Floats | str:
     """Returns the scan, or its problem and the fix."""
     try:
         scan = decode()
+    except SourceError:
+        raise
     except Exception as error:
         raise_if_passing(error)
         return str(error) if isinstance(error, BadInputError) else unreadable(why(error))

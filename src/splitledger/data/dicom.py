@@ -3,7 +3,7 @@
 import itertools
 import re
 import warnings
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +18,8 @@ from splitledger.data.decoders import raise_if_passing, unreadable, why
 from splitledger.data.dicom_places import DIRECTIONS, POSITION, is_placed, name_of
 from splitledger.data.pictures import Picture, evenly
 from splitledger.errors import BadInputError
+
+Stored = Path | pydicom.Dataset  # a file, or the same as a PACS has sent it
 
 _PREAMBLE_BYTES = 128
 _OF_SLICES = "CT", "MR", "PT"  # modalities whose every picture has a place in the patient
@@ -79,7 +81,7 @@ def patient_id(path: Path) -> str:
         raise ValueError(unreadable(why(error))) from None
 
 
-def read_file(path: Path, frames: int, window: Window, arithmetic: int, mends: bool) -> Picture:
+def read_file(path: Stored, frames: int, window: Window, arithmetic: int, mends: bool) -> Picture:
     """Of a clip it takes so many frames, evenly. To average them would blur what moves."""
     study = _read(path, mends)
     if arithmetic >= 4 and _frames(study) > 1:
@@ -87,7 +89,7 @@ def read_file(path: Path, frames: int, window: Window, arithmetic: int, mends: b
             return volume
         _lift(study, study.get(_SHARED) or ())
     if arithmetic >= 2:
-        dicom_shades.mend(study, path.name)
+        dicom_shades.mend(study, name_of(study))
     if _frames(study) > 1:
         _require_clip(study, arithmetic)
     stored = _stored(study, frames, mends)
@@ -127,8 +129,6 @@ def _volume_in(study: pydicom.Dataset, window: Window, arithmetic: int) -> Pictu
 def read_series(
     folder: Path, frames: int, window: Window, arithmetic: int, is_new: bool
 ) -> Picture:
-    """Slices are ordered by their positions. If all have the same, they are a clip's frames."""
-    mends = arithmetic >= 3 or is_new
     paths = files_in(folder)
     # A slice that is lost at either end of a series leaves no gap, so nothing else would notice.
     for path in broken_among(sorted(folder.iterdir()), paths) if arithmetic >= 2 else ():
@@ -136,7 +136,15 @@ def read_series(
             f"{path.name} lies among its slices, but is empty or is not DICOM. Export the "
             "whole series again. If that file is no slice, take it out of the folder."
         )
-    slices: list[pydicom.Dataset] = [_read(path, mends) for path in paths]
+    return read_slices(paths, frames, window, arithmetic, is_new)
+
+
+def read_slices(
+    paths: Sequence[Stored], frames: int, window: Window, arithmetic: int, is_new: bool
+) -> Picture:
+    """Slices are ordered by their positions. If all have the same, they are a clip's frames."""
+    mends = arithmetic >= 3 or is_new
+    slices = [_read(path, mends) for path in paths]
     if mends:
         _require_same_tags(slices)
     for each in slices if arithmetic >= 2 else ():
@@ -156,13 +164,13 @@ def read_series(
     return picture._replace(turn=dicom_places.turn_of(slices[0]) if arithmetic >= 4 else None)
 
 
-def _read(path: Path, mends: bool) -> pydicom.FileDataset:
-    study = pydicom.dcmread(path, force=True)
+def _read(path: Stored, mends: bool) -> pydicom.Dataset:
+    study = pydicom.dcmread(path, force=True) if isinstance(path, Path) else path
     if "PixelData" not in study:
-        raise ValueError(f"{path.name} contains no image")
+        raise ValueError(f"{name_of(study)} contains no image")
     if "TransferSyntaxUID" not in study.file_meta:  # as before the standard had a header
         if mends and study["PixelData"].is_undefined_length:
-            raise ValueError(f"{path.name} is compressed, and does not say how")
+            raise ValueError(f"{name_of(study)} is compressed, and does not say how")
         is_big = (
             mends and study.original_encoding[1] is False
         )  # as pydicom has found its tags to be

@@ -25,11 +25,14 @@ from splitledger.config.scans import Window
 from splitledger.config.versions import NEWEST
 from splitledger.data import channels, contrast, dicom, flat, nifti, suffixes
 from splitledger.data.decoders import raise_if_passing
+from splitledger.data.pacs_images import Archived
 from splitledger.data.pictures import Picture, Turn, prepared, resized, sampled, spelt, windowed
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats, Shape
 
 log = logging.getLogger(__name__)
+
+Source = Path | Archived
 
 _MOST_NAMED = 5
 _LUMA = (0.299, 0.587, 0.114)
@@ -88,7 +91,7 @@ def _may_be_read(path: Path) -> bool:
 
 
 def read_scan(
-    path: Path,
+    path: Source,
     shape: Shape,
     window: Window = None,
     arithmetic: int = NEWEST.arithmetic,
@@ -100,7 +103,7 @@ def read_scan(
 
 
 def read_with_mask(
-    path: Path,
+    path: Source,
     mask_path: Path,
     shape: Shape,
     window: Window,
@@ -153,14 +156,16 @@ def write_mask(
     return path
 
 
-def has_separate_channels(path: Path) -> bool:
+def has_separate_channels(path: Source) -> bool:
     """Tells whether a file has several channels that are not a picture's colours."""
-    return nifti.is_nifti(path) and nifti.channels_in(path) > 1
+    return isinstance(path, Path) and nifti.is_nifti(path) and nifti.channels_in(path) > 1
 
 
-def bare_range(path: Path) -> Floats:
+def bare_range(path: Source) -> Floats:
     """Returns each channel's darkest and brightest value, or no row if the file has a scale."""
-    if nifti.is_nifti(path):
+    if isinstance(path, Archived):
+        bare = []
+    elif nifti.is_nifti(path):
         picture = nifti.read(path)
         bare = [] if nifti.whole_range(path, picture) else [*picture.values]
     else:
@@ -178,24 +183,31 @@ def _upright(picture: Picture, arithmetic: int) -> Turn:
     return picture.turn or Turn()
 
 
-def _read(path: Path, shape: Shape, window: Window, arithmetic: int, is_new: bool) -> Picture:
+def _read(path: Source, shape: Shape, window: Window, arithmetic: int, is_new: bool) -> Picture:
     """From 0 to 1, with the channels and the kind of size that the network takes."""
     frames, mends = shape[1] if len(shape) == 4 else 1, arithmetic >= 3 or is_new
-    is_dicom, given = _is_dicom(path), None if window == "own" else window
-    if is_dicom and path.is_dir():
+    is_nifti = isinstance(path, Path) and nifti.is_nifti(path)
+    is_dicom = isinstance(path, Archived) or _is_dicom(path)
+    given = None if window == "own" else window
+    if isinstance(path, Archived):
+        if len(fetched := path.fetch(is_flat=len(shape) == 3)) > 1:
+            picture = dicom.read_slices(fetched, frames, given, arithmetic, is_new)
+        else:
+            picture = dicom.read_file(fetched[0], frames, given, arithmetic, mends)
+    elif is_dicom and path.is_dir():
         picture = dicom.read_series(path, frames, given, arithmetic, is_new)
     elif is_dicom:
         picture = dicom.read_file(path, frames, given, arithmetic, mends)
-    elif nifti.is_nifti(path):
+    elif is_nifti:
         picture = _read_nifti(path, shape, given, arithmetic)
     else:
         picture = flat.read(path, given, arithmetic, mends)
     _require_shape(picture, shape, arithmetic)
-    if arithmetic >= 4 and not (is_dicom or window):
+    if arithmetic >= 4 and isinstance(path, Path) and not (is_dicom or window):
         _require_own_shades(picture, path)
     if mends and picture.is_stretched:
         # Only NIfTI's channels are stretched one by one.
-        for values in picture.values if nifti.is_nifti(path) else [picture.values]:
+        for values in picture.values if is_nifti else [picture.values]:
             contrast.require_fair_stretch(values, frames == 1 and not picture.is_tomogram)
     return picture
 

@@ -33,6 +33,14 @@ class ScanFolder:
         self._listings: dict[Path, dict[str, list[str]]] = {}
         self._resolved = functools.cache(os.path.realpath)
 
+    @property
+    def absence(self) -> str:
+        """What is said of a row that has no file."""
+        return (
+            f"no such file in {self.root}. Put the file there, readable by this user, or remove "
+            "the row."
+        )
+
     def find(self, name: str) -> Found | None:
         """Returns the file, if it is there. Raises `ValueError` if that cannot be told."""
         found = self._as_spelt(name)

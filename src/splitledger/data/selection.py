@@ -91,6 +91,18 @@ class Selection:
     def was_unread(self, file: str) -> bool:
         return bool(self._manifest and self._mark(file) in self._manifest.unread)
 
+    @property
+    def is_fixed(self) -> bool:
+        return self._manifest is not None
+
+    def files_of_row(self, file: str) -> frozenset[bytes]:
+        """Returns the digests of what the job has read for this row's study."""
+        return frozenset(self._files.get(self._mark(file), ()) if self._manifest else ())
+
+    @functools.cached_property
+    def _files(self) -> dict[bytes, tuple[bytes, ...]]:
+        return {row: entry.files for entry in self._listed for row in entry.rows}
+
     def has_dropped_row(self, file: str) -> bool:
         return bool(self._dropped_rows) and self._mark(file) in self._dropped_rows
 

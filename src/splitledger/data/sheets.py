@@ -96,7 +96,8 @@ class Sheet:
         if "".join(row.values()).isprintable():
             return False
         inner = [line for cell in row.values() for line in cell.splitlines()[1:]]
-        if not (suffix := Path(row[file_column]).suffix):
+        suffix = Path(row[file_column]).suffix
+        if not suffix or (self._arithmetic >= 4 and suffix[1:].isdigit()):  # as a UID ends
             widths = (line.count(self._delimiter) + 1 for line in inner)
             return self._arithmetic >= 2 and any(each >= len(self.columns) > 1 for each in widths)
         place = self.columns.index(file_column)

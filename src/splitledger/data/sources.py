@@ -1,4 +1,4 @@
-"""The two places that a hospital's own studies come from: a folder of files, and a `Dataset`.
+"""Where a hospital's own studies come from: a table that names files or a PACS's, and a `Dataset`.
 
 A mask is as large as a scan, so it is decoded and cached with its scan, as one more channel. Each
 view of a study is decoded and cached by itself, and they are packed only when a batch is read.
@@ -14,13 +14,17 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from splitledger.config.scans import Scans, Split, line_for
 from splitledger.data import channels, dicom, identifiers, images, patients, pictures, variables
 from splitledger.data.decoders import Decode, decoded, raise_if_passing, why
 from splitledger.data.doubts import Doubts
+from splitledger.data.images import Source
 from splitledger.data.names import Names
 from splitledger.data.own_datasets import datasets, field_of
+from splitledger.data.pacs import Located, Pacs
+from splitledger.data.pacs_images import Archived
 from splitledger.data.scan_folder import Found, ScanFolder
 from splitledger.data.selection import ItemKey, Selection
 from splitledger.data.sheets import Row
@@ -44,6 +48,11 @@ IS_RANDOM = (
     "it differs each time that it is read. Move the random transforms to the network's `augment`, "
     "where they can be replayed."
 )
+_OTHER_FOLDER = (
+    "Make `scans.folder` the folder at which those paths begin, and name the table in "
+    "`scans.labels` if it lies elsewhere."
+)
+_OTHER_PACS = "Check that column, any `scans.dicomweb_only`, and which studies the login may see."
 _WHOSE_STUDY = (
     "it has no patient, and other patients' studies may have the same number. Give the row its "
     "patient, name that column in `scans.patient_column`, or give each study an ID of its own, "
@@ -120,16 +129,19 @@ def list_studies(
     return list_dataset(scans, hospital, wanted, selection)
 
 
-def list_folder(scans: Scans, wanted: Wanted, selection: Selection | None = None) -> Listing:
+def list_folder(
+    scans: Scans, wanted: Wanted, selection: Selection | None = None, asks_pacs: bool = True
+) -> Listing:
     """In the order of the files' names, so that sorting the rows changes nothing."""
     arithmetic, most = wanted.arithmetic_of_labels, wanted.packing.views
-    selection = selection or Selection(Past(), arithmetic)
-    folder = ScanFolder(Path(str(scans.folder)), arithmetic)
+    is_of_a_job, selection = bool(selection), selection or Selection(Past(), arithmetic)
+    masks = ScanFolder(Path(str(scans.folder)), arithmetic)
+    folder = Pacs(scans, selection, is_of_a_job, asks_pacs) if scans.dicomweb else masks
     table = _selected_table(scans, wanted, selection, folder)
-    files: dict[str, tuple[Path | None, list[Row]]] = {}
+    files: dict[str, tuple[Source | None, list[Row]]] = {}
     lines: dict[str, int] = {}  # of each file's last row
     studies, problems, skipped = [], list[tuple[int, str]](), 0
-    found: list[tuple[int, Row, Found | None, object]] = []
+    found: list[tuple[int, Row, Found | Located | None, object]] = []
     spellings: dict[object, str] = {}  # the first of each file's, in the alphabet
     for line, row in table.rows:
         if selection.was_unread(row[table.file_column]) and not _is_a_test(row, table, selection):
@@ -139,7 +151,7 @@ def list_folder(scans: Scans, wanted: Wanted, selection: Selection | None = None
         except ValueError as error:
             problems.append((line, f"{name}: {error}"))
             continue
-        key, name = (folder.identity(file), file.name) if file else (name, name)
+        key, name = (_identity(file, masks), file.name) if file else (name, name)
         spellings[key] = min(name, spellings.get(key, name))
         found.append((line, row, file, key))
     for line, row, file, key in found:
@@ -152,8 +164,7 @@ def list_folder(scans: Scans, wanted: Wanted, selection: Selection | None = None
     if len(files) > _FEW_FILES and not (problems or any(path for path, _ in files.values())):
         raise BadInputError(
             f"{table.path}: None of its {len(files):,} files, such as {min(files)}, is in "
-            f"{folder.root}. Make `scans.folder` the folder at which those paths begin, and name "
-            "the table in `scans.labels` if it lies elsewhere."
+            f"{folder.root}. {_OTHER_PACS if scans.dicomweb else _OTHER_FOLDER}"
         )
     kept, unread = [row for _, rows in files.values() for row in rows], list[Study]()
     left_out = [*_left_out(table, folder, kept)]
@@ -186,7 +197,10 @@ def list_folder(scans: Scans, wanted: Wanted, selection: Selection | None = None
                 unread.append(first._replace(further=tuple(further)))
                 continue
             for name in own:
-                views.append(_study_in(name, files[name][0], row, table, folder, scans, wanted))
+                labels = _NO_LABELS if wanted.has_masks else table.labels(row)
+                if not (path := files[name][0]):
+                    raise ValueError(folder.absence)
+                views.append(_study_in(name, path, labels, row, table, masks, scans, wanted))
             repeats = max(table.repeats(files[each][1]) for each in own)
             studies.append(views[0]._replace(further=tuple(views[1:most]), repeats=repeats))
         except ValueError as error:
@@ -218,7 +232,7 @@ def list_folder(scans: Scans, wanted: Wanted, selection: Selection | None = None
 
 
 def _selected_table(
-    scans: Scans, wanted: Wanted, selection: Selection, folder: ScanFolder
+    scans: Scans, wanted: Wanted, selection: Selection, folder: ScanFolder | Pacs
 ) -> Table:
     """Returns the table without its late rows, and without those of the dropped patients."""
     late = set[str]()
@@ -242,10 +256,35 @@ def _selected_table(
             return selection.leaves_out(marks, "test" if _is_marked_test(row, table) else None)
         return False
 
-    table = Table(scans, wanted, late_among)
+    named = replace(scans, file_column=folder.column) if isinstance(folder, Pacs) else scans
+    table = Table(named, wanted, late_among)
     if selection.patients or selection.gone or selection.reads_the_test:
         table.forget(is_unwanted)
+    if isinstance(folder, Pacs):
+        _look_up(table, wanted, selection, folder)
     return table
+
+
+def _look_up(table: Table, wanted: Wanted, selection: Selection, pacs: Pacs) -> None:
+    """A search already names the patient, so no image of a dropped one need be fetched."""
+
+    def is_dropped(row: Row) -> bool:
+        with contextlib.suppress(ValueError):
+            found = pacs.find(row[table.file_column]) if row[table.file_column] in asked else None
+            marks = selection.marks_of([found.path.patient] if found else [])
+            return selection.leaves_out(marks, "test" if _is_marked_test(row, table) else None)
+        return False
+
+    # An unchosen row may show that a patient is in two splits, or may have its study's labels.
+    needs_all = table.splits.headings or wanted.packing.views > 1
+    chosen = (row[table.file_column] for _, row in table.rows)
+    pacs.look_up(asked := dict.fromkeys(table.files if needs_all else chosen))
+    if selection.patients:
+        table.forget(is_dropped)
+
+
+def _identity(found: Found | Located, folder: ScanFolder) -> object:
+    return folder.identity(found) if isinstance(found, Found) else found.path
 
 
 def _is_marked_test(row: Row, table: Table) -> bool:
@@ -256,21 +295,22 @@ def _is_a_test(row: Row, table: Table, selection: Selection) -> bool:
     return selection.reads_the_test and _is_marked_test(row, table)
 
 
-def _left_out(table: Table, folder: ScanFolder, kept: list[Row]) -> Iterator[Study]:
+def _left_out(table: Table, folder: ScanFolder | Pacs, kept: list[Row]) -> Iterator[Study]:
     for row in table.rows_left_out(kept):
         if split := table.splits.as_far_as_said(row, may_be_empty=False):
-            name, path = row[table.file_column], None
+            name: str = row[table.file_column]
+            path: Source | None = None
             with contextlib.suppress(ValueError):  # which is no matter in a row that is not read
                 name, path = folder.find(name) or (name, None)
             with contextlib.suppress(ValueError):
                 yield _unread(name, path, row, split, table)
 
 
-def _unread(name: str, path: Path | None, row: Row, split: Split | None, table: Table) -> Study:
+def _unread(name: str, path: Source | None, row: Row, split: Split | None, table: Table) -> Study:
     study = Study(name, _NO_LABELS, split, _not_to_be_read, None, *table.patient(row, name))
     if not path:
         return study
-    read_patient = functools.partial(dicom.patient_id, path)
+    read_patient = functools.partial(_patient_in, path)
     return study._replace(read_patient=read_patient, digest_file=lambda: _digest_file(path))
 
 
@@ -285,15 +325,15 @@ class _Key(NamedTuple):
     patient: bytes | None = None
 
 
-def _key_of(name: str, path: Path | None, row: Row, table: Table) -> _Key:
+def _key_of(name: str, path: Source | None, row: Row, table: Table) -> _Key:
     if not (study := table.study(row, name)):
         return _Key(name)
     cell, in_path = table.patient(row, name)
-    return _Key(study, table.whose(cell or in_path or (dicom.patient_id(path) if path else "")))
+    return _Key(study, table.whose(cell or in_path or (_patient_in(path) if path else "")))
 
 
 def _keep_cells_of_views_left_out(
-    table: Table, folder: ScanFolder, kept: list[Row], most: int
+    table: Table, folder: ScanFolder | Pacs, kept: list[Row], most: int
 ) -> None:
     """The one view whose row has the study's labels or side may be unchosen, or missing.
 
@@ -322,7 +362,7 @@ def _keep_cells_of_views_left_out(
             table.require_no_need([own[nobody]] if nobody in own else [], strays)
 
 
-def _by_study(table: Table, folder: ScanFolder, rows: list[Row]) -> dict[_Key, list[Row]]:
+def _by_study(table: Table, folder: ScanFolder | Pacs, rows: list[Row]) -> dict[_Key, list[Row]]:
     found: dict[_Key, list[Row]] = {}
     for row in rows:
         with contextlib.suppress(ValueError):  # which is raised again for a chosen row
@@ -345,19 +385,14 @@ def _of_nobody(by_study: dict[_Key, dict[str, Row]], table: Table, most: int) ->
 
 def _study_in(
     name: str,
-    path: Path | None,
+    path: Source,
+    labels: Floats,
     row: Row,
     table: Table,
     folder: ScanFolder,
     scans: Scans,
     wanted: Wanted,
 ) -> Study:
-    labels = _NO_LABELS if wanted.has_masks else table.labels(row)
-    if not path:
-        raise ValueError(
-            f"no such file in {folder.root}. Put the file there, readable by this user, or remove "
-            "the row."
-        )
     paths, reading = [path], (wanted.shape, scans.window)
     rules = wanted.arithmetic, wanted.is_for_a_test
     decode = functools.partial(images.read_scan, path, *reading, *rules)
@@ -380,7 +415,7 @@ def _study_in(
         decode,
         functools.partial(_stamp, paths, asked, wanted.arithmetic),
         *table.patient(row, name),
-        functools.partial(dicom.patient_id, path),
+        functools.partial(_patient_in, path),
         functools.partial(_digest_file, path),
         has_separate_channels=functools.partial(images.has_separate_channels, path),
         bare_range=functools.partial(images.bare_range, path),
@@ -394,15 +429,24 @@ def digest_picture(channels: Floats) -> bytes:
     return digest((channels[:1] if (channels == channels[:1]).all() else channels).tobytes())
 
 
-def _digest_file(path: Path) -> bytes:
+def _patient_in(path: Source) -> str:
+    return path.patient if isinstance(path, Archived) else dicom.patient_id(path)
+
+
+def _digest_file(path: Source) -> bytes:
+    if isinstance(path, Archived):
+        return path.digest
     files = dicom.files_in(path) if path.is_dir() else [path]
     return digest(b"".join(sorted(digest(file.read_bytes()) for file in files)))
 
 
-def _stamp(paths: list[Path], asked: object, arithmetic: int) -> bytes:
+def _stamp(paths: Sequence[Source], asked: object, arithmetic: int) -> bytes:
     """A program can set a file's time of modification back, but not its time of change."""
+    if isinstance(first := paths[0], Archived):
+        asked = asked, first.address, first.digest, first.patient
     try:
-        statuses = [(str(file), file.stat()) for path in paths for file in _files_at(path)]
+        files = (file for path in paths if isinstance(path, Path) for file in _files_at(path))
+        statuses = [(str(file), file.stat()) for file in files]
     except PermissionError:  # its decoder will say so, among the other studies' problems
         return b""
     # Files that were written together may have the same times, and keep them if their folder moves.

@@ -48,7 +48,7 @@ class Table:
     ) -> None:
         findings, task, by, packing = wanted.findings, wanted.task, wanted.by, wanted.packing
         arithmetic = wanted.arithmetic_of_labels
-        self.path = Path(scans.labels or Path(str(scans.folder), "labels.csv"))
+        self.path = Path(scans.table)
         self._scans, self._findings, self._task, self._wanted = scans, findings, task, wanted
         self._arithmetic, self._sheet = arithmetic, Sheet(self.path, arithmetic)
         self._headings = Headings(self._sheet, scans, arithmetic)

@@ -77,6 +77,7 @@ def _require_no_detour(kit: RunFolder, name: str) -> None:
         "mirror": config.mirror,  # on whose word the servers prune
         "policy_from": config.policy_from,
         "scans.dataset": config.scans and config.scans.dataset,
+        "scans.dicomweb": config.scans and config.scans.dicomweb,
     }
     if key := next(filter(detours.get, detours), None):
         raise BadInputError(

@@ -19,6 +19,7 @@ from splitledger.audit.disks import read_records
 from splitledger.concurrency import now_s
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig, load_node
+from splitledger.config.scans import Scans
 from splitledger.config.timing import FAILING_APART_S, LOOK_S
 from splitledger.data import drops, manifest, patients, sources
 from splitledger.data.cache import Cache, Known
@@ -28,7 +29,7 @@ from splitledger.data.opening import remade_manifest
 from splitledger.data.selection import mark_of_digest, mark_of_patient
 from splitledger.data.sources import Study
 from splitledger.data.wanted import Wanted
-from splitledger.errors import BadInputError, is_passing
+from splitledger.errors import BadInputError, SourceError, UnansweredError, is_passing
 from splitledger.hospital import dropping
 from splitledger.hospital.gate import kit_of
 from splitledger.hospital.state import HospitalState
@@ -80,7 +81,7 @@ def drop(config: NodeConfig, ids: Sequence[str], anyway: bool, wait_s: float) ->
     entries = [e for job in jobs if job.listed for e in (*job.listed.training, *job.listed.others)]
     earlier = _dropped_so_far(own.folder)
     unknown = marks.keys() - earlier - {mark for entry in entries for mark in entry.patients}
-    present = _present_studies(kit, secret, set(marks), reads_headers=bool(unknown))
+    present = _present_studies(kit, secret, set(marks), bool(unknown), anyway)
     if not anyway:
         _require_known([marks[mark] for mark in marks if mark in unknown and mark not in present])
         _require_some_left(jobs, earlier.union(marks))
@@ -160,15 +161,14 @@ def _remade(name: str, config: NodeConfig) -> Manifest | None:
 
 
 def _present_studies(
-    kit: NodeConfig, secret: bytes, marks: set[bytes], reads_headers: bool
+    kit: NodeConfig, secret: bytes, marks: set[bytes], reads_headers: bool, anyway: bool
 ) -> dict[bytes, list[Study]]:
     """Returns these patients' studies in the folder as it is now, which no job may have yet."""
     found: dict[bytes, list[Study]] = {}
-    wanted = Wanted((), Findings(), (1, 1, 1), is_for_a_test=True, needs_splits=False)
     try:
         is_a_folder = kit.scans and kit.scans.folder
         scans = kit.scans and msgspec.structs.replace(kit.scans.of(kit.name), only=None)
-        studies = sources.list_folder(scans, wanted).studies if scans and is_a_folder else []
+        studies = _listed(scans, reads_headers and not anyway) if scans and is_a_folder else []
     except BadInputError as error:
         if is_passing(error):
             raise
@@ -181,6 +181,18 @@ def _present_studies(
         for mark in marks.intersection(mark_of_patient(secret, each) for each in ids):
             found.setdefault(mark, []).append(study)
     return found
+
+
+def _listed(scans: Scans, asks_pacs: bool) -> list[Study]:
+    """A drop does not wait for a PACS, as the cache has a note of every scan that it holds."""
+    wanted = Wanted((), Findings(), (1, 1, 1), is_for_a_test=True, needs_splits=False)
+    try:
+        if asks_pacs or not scans.dicomweb:
+            return sources.list_folder(scans, wanted).studies
+    except (UnansweredError, SourceError) as error:
+        log.warning("Warning: only the studies that have been read are known. %s", error)
+    noted = msgspec.structs.replace(scans, skip_missing_files=True)
+    return sources.list_folder(noted, wanted, asks_pacs=False).studies
 
 
 def _files_of(studies: list[Study]) -> Iterator[bytes]:

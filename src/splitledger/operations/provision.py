@@ -242,7 +242,7 @@ def _in_kit(job: Job, hospital: str, root: Path, is_trial: bool) -> Scans:
     folder = str(RunFolder(root).scans(hospital))
     if job.scans is None:
         return Scans(folder=folder)
-    scans = job.scans if is_trial else replace(job.scans, **RISKS_IN_SCANS)
+    scans = job.scans if is_trial else replace(job.scans.without_pacs(), **RISKS_IN_SCANS)
     return replace(scans, folder=folder, labels=None, dataset=None, path=None, cache=None)
 
 
@@ -349,7 +349,8 @@ def _copy_scans(scans: Scans, kit: RunFolder, hospital: str) -> None:
         elif (module := package.with_suffix(".py")).is_file():
             copy_whole(module, kit.code / module.name)
     elif scans.folder:
-        _copy_folder(Path(scans.folder), kit.scans(hospital))
+        if not (scans.dicomweb and scans.labels):  # whose folder may be any, and has no scans
+            _copy_folder(Path(scans.folder), kit.scans(hospital))
         if scans.labels:
             copy_whole(Path(scans.labels), kit.scans(hospital) / "labels.csv")
 

@@ -13,10 +13,11 @@ import numpy as np
 import torch
 from msgspec.structs import replace
 
-from splitledger.config.scans import Scans, scans_named
+from splitledger.config.scans import Scans, refuse_address, scans_named
 from splitledger.config.versions import NEWEST
-from splitledger.data import images, own_datasets, sources
+from splitledger.data import images, own_datasets, pacs, sources
 from splitledger.data.decoders import Decode, decoded
+from splitledger.data.headings import USUAL
 from splitledger.data.sheets import Sheet
 from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError, FatalError
@@ -39,6 +40,7 @@ _TABLES = ".csv", ".tsv"
 
 def in_files(paths: list[Path], model: Model) -> NewScans:
     """A folder stands for all the scans in it and below it."""
+    refuse_address(str(paths[0]))
     if are_listed(paths) or not model.network.packing.is_plain:
         return _in_table(paths, model)
     shape = model.network.input_shape
@@ -80,13 +82,19 @@ def _in_table(paths: list[Path], model: Model) -> NewScans:
     scans = scans_named(str(place.parent), place) if is_table else scans_named(str(place), None)
     if is_table and not isinstance(model, ExportedModel) and model.config.scans:
         scans = _with_columns_of(model.config.scans, scans, place)
+        scans = scans.of(model.config.name) if scans.dicomweb else scans
     scans = replace(scans, window=scans.window or model.reading.window)
     return _listed(functools.partial(sources.list_folder, scans), model)
 
 
 def _with_columns_of(own: Scans, scans: Scans, table: Path) -> Scans:
-    """Reads the table by the headings that the hospital has trained with, where it has those."""
+    """Reads the table by the headings that the hospital has trained with, where it has those.
+
+    A table that names no files names studies in the hospital's PACS.
+    """
     sheet = Sheet(table, NEWEST.arithmetic)
+    if own.dicomweb and pacs.column_in(sheet) and not sheet.find(USUAL["file_column"]):
+        scans = replace(scans, dicomweb=own.dicomweb, dicomweb_only=own.dicomweb_only)
     given = {key: getattr(own, key) for key in ("file_column", "patient_column", "study_column")}
     return replace(
         scans, **{key: each for key, each in given.items() if each and sheet.find([each])}

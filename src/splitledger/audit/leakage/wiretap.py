@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from splitledger.audit import disks
 from splitledger.audit.baseline import THREADS, central_job, check_hospital, mock_secret, train
 from splitledger.audit.log import Log, read_facts
-from splitledger.audit.models import open_as_trained, open_trunk, train_step
+from splitledger.audit.models import open_as_trained, open_trunk, train_step, with_pacs_cache
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
@@ -156,9 +156,10 @@ def overhear(folder: RunFolder, only: str | None, steps: int) -> list[Victim]:
                 f"{name} has dropped patients, so its first steps cannot be computed again. Name "
                 "another hospital with `--hospital`."
             )
+    job = with_pacs_cache(log.job, folder)
     victims = {
         name: open_as_trained(
-            Victim, log.job, name, Credentials(folder.credentials(name)), folder.state(name)
+            Victim, job, name, Credentials(folder.credentials(name)), folder.state(name)
         )
         for name in followed
     }

@@ -15,7 +15,7 @@ import msgspec
 from splitledger.audit.disks import read_snapshot_checkpoints
 from splitledger.audit.findings import not_hiding
 from splitledger.audit.log import Log
-from splitledger.audit.models import open_hospital, open_trunk
+from splitledger.audit.models import open_hospital, open_trunk, with_pacs_cache
 from splitledger.audit.replay import claims, tasks
 from splitledger.audit.replay.claims import Claim
 from splitledger.audit.replay.fetching import Fetcher
@@ -278,11 +278,12 @@ def _open_hospitals(source: Source) -> tuple[dict[str, HospitalModel], dict[str,
         return {feed.config.name: feed.model}, {feed.config.name: feed.secret}
     models: dict[str, HospitalModel] = {}
     log, secrets = source.log, {}
+    job = with_pacs_cache(log.job, source.folder)
     for name in source.hospitals:
         try:
             credentials = Credentials(source.folder.credentials(name))
             secrets[name] = credentials.secret()
-            models[name] = open_hospital(BottomAndHead, log.job, name, credentials)
+            models[name] = open_hospital(BottomAndHead, job, name, credentials)
         except BadInputError:
             if name not in log.state.retired:
                 raise

@@ -33,6 +33,8 @@ def in_force(job: Job) -> dict[str, Any]:
     for table, key in _PATHS:  # so that the report can be published, and its folder moved
         if path := (settings[table] or {}).get(key):
             settings[table][key] = Path(path).name
+    if job.scans and job.scans.dicomweb:
+        settings["scans"]["dicomweb"] = "the hospital's PACS"
     settings["studies"] = {name: job.studies_of(name) for name in job.hospitals}
     settings["in_flight"] = {name: job.in_flight_of(name) for name in job.hospitals}
     settings["timing"] = msgspec.to_builtins(job.timing_of_nodes)
