@@ -20,9 +20,10 @@ patient in two folds.
 | Option | Why not, or why |
 |---|---|
 | Draws with replacement in each epoch, as `WeightedRandomSampler` makes | A hospital's fingerprint relies on an epoch reading every study. |
-| `balance = "mass"`, with the repeats worked out from the counts | One dropped patient would change every other study's repeats, and so the meaning of saved batches. |
+| Repeats that are worked out from the counts at every start | One dropped patient would change every other study's repeats, and so the meaning of saved batches. |
 | A column of weights | A `Dataset` has no table, and `repeated_rows = "each"` already does that for a folder. |
 | **`oversample = { mass = 5 }`** | Kept. A study's places follow from its own labels, and the list of places is what already replays. |
+| **`oversample = { mass = "balanced" }`** | Added once a job had [a manifest](fixed-lists.md), which keeps the times that the counts first gave. Each hospital goes by its own counts, and the times are whole numbers, so 60 to 40 becomes 60 to 80. |
 
 None of the others was built, and the gain in accuracy was not measured. Under `label_epsilon` the key is refused, as the
 servers could count a picture's repeats.

@@ -165,6 +165,9 @@ ROWS = [
     Acts("scans.oversample", {"spot": 2}, FOLDER, READ),
     Acts("scans.oversample", {"spot": [2, 1]}, DATASET, READ),
     Refused("scans.oversample", {"spot": 2}, NUMBERS, "not yes or no"),
+    Acts(
+        "scans.oversample", {"spot": "balanced"}, FOLDER, READ, {"spot": lambda n: int(n % 4 == 0)}
+    ),
     Refused("scans.oversample", {"spot": 2, "spit": 2}, FOLDER, "spit"),
     Acts("scans.repeated_rows", "each", FOLDER | {"scans.repeated_rows": "once"}, READ, REPEATING),
     Refused("scans.repeated_rows", "each", DATASET, NO_FOLDER),

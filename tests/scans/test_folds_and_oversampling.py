@@ -10,6 +10,8 @@ from splitledger.config.versions import THIRD
 from splitledger.data.own_studies import OwnStudies
 from splitledger.data.sides import Past
 from splitledger.errors import BadInputError
+from tests.scans.test_dropping_patients import drop
+from tests.scans.test_growing_folders import Site
 from tests.scans.test_three_splits import JOB, NAME, WANTED, edit, site, splits, whose
 
 
@@ -58,10 +60,30 @@ def test_a_study_is_trained_as_often_as_its_own_label_says(
     assert [each.name for each in own.held_out] == [each.name for each in plain.held_out]
 
 
-def test_oversampling_would_give_protected_labels_away(tmp_path) -> None:
+@pytest.mark.parametrize("rare", [0, 1])
+def test_a_balance_is_counted_once_and_outlasts_drops(tmp_path, rare: int) -> None:
+    ours = Site(tmp_path, oversample={"Mass": "balanced"}, one_answer=("effusion",))
+    rows = [
+        f"{n:03}.dcm,0,{rare if n < 8 else '' if n == 8 else 1 - rare},{n > 32:d}"
+        for n in range(40)
+    ]
+    ours.table.write_text("\n".join(["file,effusion,mass,held_out", *rows]))
+    first = ours.join()
+    times = Counter(int(study.name[:3]) for study in first.own.training)
+    assert times == {n: 3 if n < 8 else 1 for n in range(33)}  # as 24 have the other answer
+
+    drop(ours, "000", "001", "002", "003")
+    assert ours.open().digest == first.digest
+    for path in ours.credentials.glob("studies.*"):
+        path.unlink()
+    assert Counter(study.name for study in ours.open().own.training)["004.dcm"] == 6  # a later job
+
+
+@pytest.mark.parametrize("times", [2, "balanced"])
+def test_oversampling_would_give_protected_labels_away(tmp_path, times) -> None:
     job = replace(JOB, privacy=Privacy(label_epsilon=2))
     with pytest.raises(BadInputError, match="by how often it comes"):
-        OwnStudies(job, NAME, site(tmp_path, oversample={"mass": 2}), WANTED)
+        OwnStudies(job, NAME, site(tmp_path, oversample={"mass": times}), WANTED)
 
 
 def test_a_stored_job_is_trained_as_it_began(tmp_path) -> None:

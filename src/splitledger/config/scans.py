@@ -37,7 +37,8 @@ HELD_OUT_SHARE = 0.1
 Meaning = Literal["unknown", "absent", "present"]
 Choice = str | bool | int | float
 Window = tuple[float, float] | Literal["stretch", "own"] | None
-Times = Annotated[int, Meta(ge=1, le=1000)]
+MOST_TIMES = 1000
+Times = Annotated[int, Meta(ge=1, le=MOST_TIMES)]
 # msgspec 0.23 crashes on a union of a bounded int and `tuple[Times, Times]`.
 TimesByAnswer = Annotated[tuple[Times, ...], Meta(min_length=2, max_length=2)]
 Choices = Choice | Annotated[tuple[Choice, ...], Meta(min_length=1)]
@@ -82,9 +83,10 @@ class Scans(Section, frozen=True, kw_only=True):
     # Trains more often on a rare answer. The gain was not measured. It is off because the model's
     # probabilities then follow the new shares, and not the hospital's own. Set it if most batches
     # would lack a finding. See journal/tuning.md.
-    oversample: dict[str, Times | TimesByAnswer] | None = None
+    oversample: dict[str, Times | TimesByAnswer | Literal["balanced"]] | None = None
     """How often an epoch trains on a study with a finding, as in `{ mass = 5 }`. `[2, 1]` means
-    twice if absent, and once if present. This shifts the model's probabilities."""
+    twice if absent, and once if present. `"balanced"` repeats the rarer answer until both are about
+    as frequent. This shifts the model's probabilities."""
 
     repeated_rows: Literal["once", "each"] | None = None
     """Whether a study whose row is repeated is trained on `"once"` in an epoch, or for `"each"`

@@ -64,7 +64,7 @@ class OwnStudies:
         wanted = wanted.of(job)
         self._job, self._hospital, self._wanted = job, hospital, wanted
         self._cache = Cache(scans.cache)
-        own, inherited, secret, _ = past = past or Past()
+        own, inherited, secret, fixed = past = past or Past()
         self.selection = selection = Selection(past, wanted.arithmetic)
         is_first = wanted.arithmetic >= 3 and own == Sides()
         if is_first and scans.dataset:
@@ -94,7 +94,11 @@ class OwnStudies:
                 require(self.origin, self.training, wanted, scans)
             except BadInputError as error:
                 self._refuse_unless_watched(error, "So it is trained on them as they are.")
-        self.training = repeats.as_trained(self.training, scans, wanted)
+        self._balance = repeats.balance_of(self.training, scans, wanted)
+        self._balance |= fixed.manifest.balance if fixed.manifest else {}
+        self.training = repeats.as_trained(self.training, scans, wanted, self._balance)
+        for finding, times in self._balance.items():
+            log.info("balances %s with the times %s, if absent and if present", finding, [*times])
         self.by_place = [*self.training]
         for place in sorted(selection.gone):
             self.by_place.insert(place, None)
@@ -139,7 +143,8 @@ class OwnStudies:
         ]
         unread = earlier.unread.union(selection.marks_of_rows(listing.unread_rows))
         is_as_long = listing.lengths == earlier.lengths  # or only their pictures tell the items
-        return Manifest(training, others, unread, listing.lengths if is_as_long else ())
+        lengths = listing.lengths if is_as_long else ()
+        return Manifest(training, others, unread, lengths, self._balance)
 
     def close_gaps(self) -> None:
         """Leaves dropped patients out altogether, for training that no log has counted."""

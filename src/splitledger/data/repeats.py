@@ -5,13 +5,14 @@ a rare finding. To guess would either undo the one or bias the other, so `scans.
 
 `scans.oversample` does the same without editing the table. A study's number of places follows from
 its own labels, and from no other study's. So the list replays, and outlasts a dropped patient.
+`"balanced"` does count all the studies, but only once: the job's manifest then keeps its times.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from splitledger.config.names import plain
-from splitledger.config.scans import Scans, line_for
+from splitledger.config.scans import MOST_TIMES, Scans, line_for
 from splitledger.data.sources import Study
 from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError
@@ -40,9 +41,29 @@ def _about(studies: Sequence[Study]) -> str | None:
     return f"{count:,} rows repeat an earlier row of their file, such as {repeated[0].name}."
 
 
-def as_trained(training: list[Study], scans: Scans, wanted: Wanted) -> list[Study]:
+def balance_of(training: list[Study], scans: Scans, wanted: Wanted) -> dict[str, tuple[int, int]]:
+    """Returns the times for absence and for presence, of each finding that is to be balanced."""
+    balance, is_each = {}, scans.repeated_rows == "each"
+    whole = [each for each in training if each.labels.shape == (len(wanted.findings),)]
+    for at in (at for at, times in _asked(scans, wanted).items() if times == "balanced"):
+        counts = [0, 0]
+        for study in (each for each in whole if not math.isnan(each.labels[at])):
+            counts[int(study.labels[at] > 0.5)] += 1 + study.repeats * is_each
+        absent, present = (min(round(max(counts) / n), MOST_TIMES) if n else 1 for n in counts)
+        balance[plain(wanted.findings[at])] = absent, present
+    return balance
+
+
+def as_trained(
+    training: list[Study], scans: Scans, wanted: Wanted, balance: Mapping[str, tuple[int, int]]
+) -> list[Study]:
     """Returns each study as often as an epoch trains on it."""
-    is_each, weights = scans.repeated_rows == "each", _weights(scans, wanted)
+    is_each, weights = scans.repeated_rows == "each", dict[int, tuple[int, ...]]()
+    for at, given in _asked(scans, wanted).items():
+        if isinstance(given, str):
+            weights[at] = balance[plain(wanted.findings[at])]
+        else:
+            weights[at] = (1, given) if isinstance(given, int) else given
     if not (is_each or weights) or wanted.arithmetic < 4:
         return training
     if wanted.is_protected and is_each:
@@ -66,9 +87,8 @@ def as_trained(training: list[Study], scans: Scans, wanted: Wanted) -> list[Stud
     return [study for study in training for _ in range(times(study))]
 
 
-def _weights(scans: Scans, wanted: Wanted) -> dict[int, tuple[int, ...]]:
-    """By a finding's place, the times for its absence and for its presence."""
+def _asked(scans: Scans, wanted: Wanted) -> dict[int, int | tuple[int, ...] | str]:
+    """Returns `scans.oversample` by each finding's place."""
     given = {plain(name): times for name, times in (scans.oversample or {}).items()}
     findings = wanted.findings if wanted.task.label_kind == "yes or no" else ()
-    own = {at: times for at, name in enumerate(findings) if (times := given.get(plain(name)))}
-    return {at: (1, times) if isinstance(times, int) else times for at, times in own.items()}
+    return {at: times for at, name in enumerate(findings) if (times := given.get(plain(name)))}
