@@ -70,6 +70,7 @@ def baseline(
     pooled: bool = False,
     local: bool = False,
     alone: str | None = None,
+    trunk: str | Path | None = None,
     build: Callable[..., object] | None = None,
     **keys: Any,
 ) -> dict[str, Any]:
@@ -85,6 +86,7 @@ def baseline(
         pooled: Trains one model on the studies of all hospitals.
         local: Trains a model for each hospital, on only its own studies.
         alone: The one hospital for which to do that.
+        trunk: For a kit's job with `[start]`, the operator's export of that trunk.
         build: As for `train`.
         **keys: As for `train`.
 
@@ -99,7 +101,7 @@ def baseline(
         )
     source = contextlib.nullcontext(Path(str(job))) if is_a_folder else job_file(job, build, keys)
     with source as path:
-        kinds = {"pooled": bool(pooled), "local": bool(local), "alone": alone}
+        kinds = {"pooled": bool(pooled), "local": bool(local), "alone": alone, "trunk": trunk}
         scores: dict[str, Any] = _call("baseline", path, job, folder=folder, **kinds).result()
     return scores
 

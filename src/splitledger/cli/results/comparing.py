@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import json
+from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -49,6 +50,10 @@ def baseline(
     root: Annotated[
         Path | None, typer.Option("--dir", help="Keep the baseline there.", metavar="DIR")
     ] = None,
+    trunk: Annotated[
+        Path | None,
+        typer.Option(help="For a kit's job with `start`: that trunk, from an operator."),
+    ] = None,
     as_json: AsJson = False,
 ) -> None:
     """Train the unsplit network in one process with the job's settings, to compare a run with."""
@@ -69,7 +74,7 @@ def baseline(
         for note in unapplied(job, None if pooled else names[0]):
             say(f"note: {escaping.one_line(note)}")
         kind: baselines.Kind = "pooled" if pooled else "local"
-        heir_of = functools.partial(_heir, job, source)
+        heir_of = _heirs(job, source, trunk)
         summary = baselines.train(job, kind, {n: sites[n] for n in names}, heir_of, root, say)
         metric = network_of(job).task.metric
     if as_json:
@@ -194,13 +199,18 @@ def _of_a_folder(root: Path) -> tuple[Job, dict[str, "Site"]]:
     from splitledger.results.baselines import sites_in
 
     require_record(root)
-    job, sites = sites_in(folder := RunFolder(root))
-    if job.start and not folder.is_on_one_machine:
-        raise BadInputError(
-            f"The job in {root} starts from an earlier job's trunk, which only the servers have. "
-            "Name a job file without `[start]`, whose `[scans]` are this hospital's."
-        )
-    return job, sites
+    return sites_in(RunFolder(root))
+
+
+def _heirs(job: Job, source: Path, trunk: Path | None) -> Callable[[str | None], "Heir"]:
+    from splitledger.results.baseline_starts import heir_in_kit
+
+    if job.start and source.is_dir() and not RunFolder(source).is_on_one_machine:
+        heir = heir_in_kit(job, source, trunk)
+        return lambda alone: heir
+    if trunk:
+        raise BadInputError("`--trunk` is only for a kit whose job has `[start]`. Leave it out.")
+    return functools.partial(_heir, job, source)
 
 
 def _heir(job: Job, source: Path, alone: str | None) -> "Heir":
