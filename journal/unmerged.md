@@ -4,7 +4,6 @@ These commits are in the history, but their changes are not in the product. To g
 
 | Work | Commits | Its entry there | Why it waits |
 |---|---|---|---|
-| Scans in a PACS, balanced oversampling, and `baseline` with `[start]` | b3ec5998, 5bc06cbf, 04124cbf | `journal/pacs.md` | The whole suite has not run. It needs `dicomweb-client`, and Orthanc for its tests. |
 | Fewer refusals on a slow disk | 02be3a05, 7dcfacab, 86bc1caa | `journal/slow-disks.md` | With paced writes, one of three runs of ResNet-50 made 4.3 steps a second, against 16 to 20. The ViT still loses a third of its steps. |
 | `run` under `start` | 025bbeaf, and the three before it | `journal/one-supervisor.md` | A short job takes a quarter longer, and the source grows. |
 
