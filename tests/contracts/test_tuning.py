@@ -1,11 +1,12 @@
 """A connection keeps its host's congestion control, and only our own pace spares it BBR's pause."""
 
+import asyncio
 import math
 import socket
 
 import pytest
 
-from splitledger.transport import tuning
+from splitledger.transport import routes, tuning
 
 CONGESTION = socket.IPPROTO_TCP, socket.TCP_CONGESTION
 
@@ -38,3 +39,17 @@ def test_bbr_starts_afresh_only_at_our_pace(monkeypatch, algorithm, bytes_s, is_
         tuning.Tuning(plain).spare_it_the_pause(bytes_s)
         assert plain.chosen[1:] == ((b"reno", b"bbr") if is_renewed else ())
         assert plain.getsockopt(*CONGESTION, 16).rstrip(b"\0") == algorithm
+
+
+def test_a_local_connection_never_begins_with_the_host_s_algorithm() -> None:
+    """If that is BBR, the connection would stay paced for good."""
+    chosen: list[bytes] = []
+
+    def note(plain: socket.socket) -> None:
+        chosen.append(plain.getsockopt(*CONGESTION, 16).rstrip(b"\0"))
+
+    with routes.listener_at("127.0.0.1:0") as listener:
+        dialling = routes.Routes(None, note).connect("{}:{}".format(*listener.getsockname()))
+        with asyncio.run(dialling), listener.accept()[0] as accepted:
+            note(accepted)
+    assert chosen == [b"reno", b"reno"]
