@@ -1,6 +1,7 @@
 """Each kind of TLS session against each, on links that misbehave in the middle of a payload."""
 
 import asyncio
+import random
 from pathlib import Path
 
 import pytest
@@ -80,3 +81,14 @@ def test_a_payload_that_stops_halfway_is_given_up(tmp_path: Path) -> None:
             bench.fix()
 
     Cutting(tmp_path).run(test)
+
+
+def test_a_payload_that_is_written_past_the_cache_arrives_whole(tmp_path: Path) -> None:
+    """Its records begin anywhere in a line of the cache, and so does its end."""
+    payload = random.Random(0).randbytes((5 << 20) + 37)
+
+    async def test(bench: RealBench) -> None:
+        async with bench.served_by(echo) as network:
+            assert await echoed(network, payload) == CLIENT.encode() + payload
+
+    RealBench(tmp_path).run(test)
