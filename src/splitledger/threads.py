@@ -10,6 +10,7 @@ import asyncio
 import atexit
 import collections
 import contextlib
+import os
 import queue
 import threading
 import weakref
@@ -22,6 +23,15 @@ Args = TypeVarTuple("Args")
 _LOOK_S = 0.005  # at work that has been given up
 
 _Outcome = tuple[asyncio.Future[Any], Any, BaseException | None]
+
+
+def never_preempt() -> None:
+    """From now on this thread waits for its turn on a busy core, if the system allows that.
+
+    Or it would displace the event loop that has woken it, which still holds Python's lock.
+    """
+    with contextlib.suppress(OSError):
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
 
 
 class _Work:

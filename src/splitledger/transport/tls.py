@@ -15,7 +15,7 @@ from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, copied_to_memory
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.release import WIRE_LABEL
-from splitledger.threads import Threads
+from splitledger.threads import Threads, never_preempt
 from splitledger.transport.session import Session, Sessions, sessions_with
 from splitledger.transport.tuning import Tuning
 
@@ -23,7 +23,8 @@ PUMPED_BYTES = 3 << 17  # less is not worth waking a thread for
 _TURN_MS = 100  # then the event loop has the connection back, to send a keepalive or to give up
 # A pump on a thin link mostly sleeps, so there is one for each payload that a budget is likely to
 # admit, however few the cores. They are started as they are needed.
-PUMPS = Threads(256, "pumps")
+PUMPS = Threads(256, "pumps")  # for pools, which keep a pace
+_UNHURRIED_PUMPS = Threads(256, "pumps", never_preempt)
 
 Direction = Literal["pump_in", "pump_out"]
 
@@ -119,7 +120,7 @@ class TlsSocket:
             raise OSError("a large payload is on its way in the other direction")
         self.is_pumping = True
         try:
-            return await PUMPS.run(self._pump, direction, buffer)
+            return await _UNHURRIED_PUMPS.run(self._pump, direction, buffer)
         finally:
             self.is_pumping = False
 

@@ -29,7 +29,7 @@ from splitledger.config.job import Job
 from splitledger.errors import BadInputError, FatalError, is_passing
 from splitledger.learning import numerics
 from splitledger.monitoring.logs import LogFormat, start_logging
-from splitledger.process import PASS_NICENESS, dying_with_us
+from splitledger.process import PASS_NICENESS, dying_with_us, yield_by
 from splitledger.protocol.entries import TRUNK, Begin
 from splitledger.protocol.models import (
     Buffer,
@@ -244,7 +244,7 @@ class _Computer:
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         with contextlib.suppress(OSError):
             Path("/proc/self/comm").write_text(work)  # for `top`
-        os.nice(PASS_NICENESS if work == "passes" else 0)
+        yield_by(PASS_NICENESS if work == "passes" else 0)
         numerics.share_passes(self._job.numerics.threads_a_pass)
         while True:
             self._answer()
