@@ -44,6 +44,7 @@ _SMALL_BYTES = 1 << 15  # a payload this small is sent in one write with its mes
 # AMD's Zen 3 copies very slowly between such places, so the other records start in mid-page.
 _SHIFT_BYTES = 1 << 10
 _BACKLOG_BYTES = 1 << 20
+_UNPUMPED_BYTES = 5 << 18  # the kernel takes about so much at once, so sending it needs no thread
 _BROKEN = (OSError, msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 _decode = msgspec.msgpack.Decoder(Message).decode
 
@@ -268,7 +269,7 @@ class TlsChannel:
     async def _write(self, data: Buffer) -> None:
         left = memoryview(data)
         while True:
-            if is_pumped := len(data) >= PUMPED_BYTES and len(left) > 0:
+            if is_pumped := len(data) > _UNPUMPED_BYTES and len(left) > 0:
                 count = await self._socket.pump("pump_out", left)
             else:
                 count = self._socket.write(left)
