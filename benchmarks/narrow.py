@@ -16,6 +16,7 @@ A case is `whole`, or a value of `network.cut_kib` with any of these departures 
     basis=scans   fitted on the first site's scans, which no real job may do
     rate=X        the projections' share of their parts' learning rates
 
+`--folded` halves the stand-in's processor time: see folded.py. It ignores `bits`.
 `--start` trains nothing. It prints how far the first activations and features are from those of the
 whole network on real scans, as a share of how much those vary. The pretrained networks are those of
 finetuning.py. See journal/narrow-cut.md.
@@ -24,8 +25,11 @@ finetuning.py. See journal/narrow-cut.md.
 import argparse
 import contextlib
 import dataclasses
+import itertools
 import json
 import re
+import statistics
+import sys
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -33,14 +37,14 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
-from benchmarks.staleness import Simulation, Timing  # first, as it pins the numerics
+from benchmarks.staleness import AtOnce, Simulation, Timing  # first, as it pins the numerics
 
 # isort: split
 import torch
 from msgspec.structs import replace
 from torch import Tensor
 
-from benchmarks import finetuning, xrays
+from benchmarks import finetuning, folded, xrays
 from splitledger import Setting, SplitNetwork
 from splitledger.config.job import Data, Job, load_job
 from splitledger.config.network import NetworkChoice, left_wide
@@ -53,6 +57,21 @@ from splitledger.learning.studies import Floats
 
 MAIN_JOB = Path(__file__).parent.parent / "examples" / "alliance.toml"
 FORMATS = {32: "float32", 16: "bfloat16"}
+
+
+class Folded(Simulation):
+    """Compares a few steps, all through the job, with those that the product would compute."""
+
+    def __init__(self, *given: Any) -> None:
+        super().__init__(*given)
+        self.disagreements: list[float] = []
+        self._steps = itertools.count(1)
+
+    def train_step(self, *step: Any) -> tuple[bytes, bytes]:
+        if (number := next(self._steps)) % (self.total_steps // 20) == 0:
+            self.disagreements.append(folded.disagreement(*step))
+            print(f"step {number}: off by {self.disagreements[-1]:.1e}", file=sys.stderr)
+        return folded.folded_step(*step)
 
 
 def build(setting: Setting, kind: str, pixels: int) -> SplitNetwork:
@@ -168,6 +187,7 @@ def main() -> None:
     parser.add_argument("--split", choices=["val", "test"], default="test")
     parser.add_argument("--one-model", action="store_true")
     parser.add_argument("--start", action="store_true")
+    parser.add_argument("--folded", action="store_true")
     parser.add_argument("--threads", type=int, default=1)
     asked = parser.parse_args()
     for seed in asked.seeds:
@@ -198,13 +218,19 @@ def main() -> None:
         job = replace(job, network=replace(job.network, one_model=asked.one_model))
         for case in asked.cases:
             began = time.process_time()
-            with departing(job, case, scans) as own, ThreadPoolExecutor(asked.threads) as threads:
+            threads = ThreadPoolExecutor(asked.threads) if asked.threads > 1 else AtOnce()
+            with departing(job, case, scans) as own, threads:
                 network, built_s = network_of(own), time.process_time() - began
                 if asked.start:
                     found: dict[str, Any] = first_errors(own, scans[-16 if asked.pixels else -64 :])
                 else:
-                    auroc = Simulation(own, timing, threads, studies).run()["auroc"]
-                    found = {each: round(auroc[each], 4) for each in ("mean", "worst")}
+                    run = (Folded if asked.folded else Simulation)(own, timing, threads, studies)
+                    scores = run.run()
+                    found = {each: round(scores["auroc"][each], 4) for each in ("mean", "worst")}
+                    found["loss"] = round(statistics.fmean(scores["loss"].values()), 5)
+                    found["staleness"] = scores["staleness_steps"]["p50"]
+                    if isinstance(run, Folded):
+                        found["off_by"] = float(f"{statistics.median(run.disagreements):.1e}")
                 bits = min(8, int(dict(re.findall(r"(\w+)=(\w+)", case)).get("bits", 8)))
             found["sent"] = network.activation_shape
             found["bytes"] = network.cut.activation_bytes * bits // 8 + network.cut.feature_bytes

@@ -14,6 +14,7 @@ import json
 import random
 import statistics
 from collections import deque
+from collections.abc import Callable
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -70,7 +71,17 @@ class Site:
     open: deque[OpenStep] = field(default_factory=deque)
 
 
+class AtOnce(Executor):
+    """Computes in the caller's thread, so that a simulation keeps to one core."""
+
+    def submit(self, function: Callable[..., Any], /, *given: Any, **named: Any) -> Future[Any]:
+        (done := Future[Any]()).set_result(function(*given, **named))
+        return done
+
+
 class Simulation:
+    train_step = staticmethod(train_step)
+
     def __init__(
         self, job: Job, timing: Timing, threads: Executor, studies: dict[str, Studies] | None = None
     ) -> None:
@@ -138,7 +149,7 @@ class Simulation:
         ]
         if site := min(ready, key=self._turn_of, default=None):
             gradients = self.threads.submit(
-                train_step, site.model, site.state, site.started, self.trunk, self.served
+                self.train_step, site.model, site.state, site.started, self.trunk, self.served
             )
             due = self.tick + site.pass_ticks * self.random.uniform(0.7, 1.3)
             site.open.append(OpenStep(due, site.started / site.steps, self.steps_served, gradients))
