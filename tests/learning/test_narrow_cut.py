@@ -327,6 +327,12 @@ def test_the_attacks_on_scans_see_the_codes(case):
     assert leak.recoveries["known_bottom"].likeness > 0.8  # so a narrow cut is no protection
 
 
+def test_codes_that_many_pictures_would_give_are_not_taken_for_protection():
+    job = Job(studies=(64,), batch_size=4, data=Data(held_out=32), network=NetworkChoice(cut_kib=4))
+    leak = attack_scans(rehearse(job, None, steps=16))
+    assert leak.recoveries["known_bottom"].likeness > 0.7
+
+
 def test_the_trunk_takes_the_layout_that_it_can():
     assert network_of(narrow_job()).trunk.takes_channels_last
     job = narrow_job("viewing")

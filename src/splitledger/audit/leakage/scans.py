@@ -6,6 +6,9 @@
 held-out ones. It trains a bottom of its own until that gives them the mean and the covariances that
 it has overheard, trains a decoder to undo that bottom, and hands the decoder what it overheard.
 
+**A narrow cut** leaves many pictures with the same codes, and most of those look like no scan. So
+the search is for the likeliest, by the public scans' spectrum. It also takes the decoder's place.
+
 Both end with a filter that takes out what noise it can.
 """
 
@@ -39,6 +42,7 @@ _FEWEST_SCORED = 8  # scans, as their mean stands for what all scans share
 _PUBLIC_SCANS = 128
 _COVARIED_CHANNELS = 64
 _DETAIL_PIXELS = 9
+_PRIOR_WEIGHT = 0.003  # of a picture's oddness, beside the error of its codes
 
 
 class Recovery(NamedTuple):
@@ -76,10 +80,11 @@ def attack_scans(victim: Victim) -> ScanLeak:
     truth = torch.cat([network.images(bare.read(step.batch).scans) for step in steps])
     held_out = studies.held_out(np.arange(min(_PUBLIC_SCANS, studies.held_out_count)))
     public = _Public(network.images(held_out.scans), job.privacy.scan_noise or 0)
+    invert = _invert_codes if (is_narrow := bool(network.narrowing.activations)) else _invert
 
     def with_its_bottom(step: Overheard, activations: Tensor) -> Tensor:
         weights, key = decode(step.state), victim.chance_key(step.batch)
-        return _invert(lambda x: network.bottom.train(weights, x, *key).output, activations, public)
+        return invert(lambda x: network.bottom.train(weights, x, *key).output, activations, public)
 
     if len(target := torch.cat(overheard[:scored])) < 2:
         raise BadInputError("The attacks on scans need two or more scans. Overhear more steps.")
@@ -92,7 +97,10 @@ def attack_scans(victim: Victim) -> ScanLeak:
         torch.manual_seed(job.seed)
         inverted = torch.cat([*map(with_its_bottom, steps[:scored], overheard)])
         imitation = _imitate(own, _scaled(maps(torch.cat(overheard))), public)
-        decoded = _train_decoder(imitation, public)(_scaled(maps(target))).detach()
+        if is_narrow:
+            decoded = _invert_codes(imitation, _scaled(maps(target)), public)
+        else:
+            decoded = _train_decoder(imitation, public)(_scaled(maps(target))).detach()
     artefacts = (_power(decoded) - _power(public.scans)).clamp(min=0)
     made = {
         "known_bottom": public.denoised(inverted, public.noise**2),
@@ -125,19 +133,45 @@ def _power(pictures: Tensor) -> Tensor:
 
 
 def _invert(bottom: Network, activations: Tensor, public: _Public) -> Tensor:
-    scans = public.scans.mean(0).repeat(len(activations), 1, 1, 1).requires_grad_()
-    search = torch.optim.LBFGS(
-        [scans], max_iter=300, history_size=5, tolerance_grad=1e-3, line_search_fn="strong_wolfe"
-    )
-    unit = activations.square().mean().clamp(min=1e-30)
+    first = public.scans.mean(0).repeat(len(activations), 1, 1, 1)
+    return _least(lambda scans: _error(bottom(scans), activations), first, iterations=300)
 
-    def miss() -> Tensor:
-        loss = functional.mse_loss(bottom(scans), activations, reduction="sum") / unit
-        (scans.grad,) = torch.autograd.grad(loss, scans)
+
+def _invert_codes(bottom: Network, codes: Tensor, public: _Public) -> Tensor:
+    mean, spread = public.scans.mean(0), _power(public.scans).sqrt()
+
+    def pictures(white: Tensor) -> Tensor:
+        coloured: Tensor = mean + torch.fft.ifft2(torch.fft.fft2(white) * spread).real
+        return coloured
+
+    def miss(white: Tensor) -> Tensor:
+        return _error(bottom(pictures(white)), codes) + _PRIOR_WEIGHT * white.square().sum()
+
+    return pictures(_least(miss, torch.zeros(len(codes), *mean.shape), iterations=100))
+
+
+def _error(made: Tensor, wanted: Tensor) -> Tensor:
+    unit = wanted.square().mean().clamp(min=1e-30)
+    return functional.mse_loss(made, wanted, reduction="sum") / unit
+
+
+def _least(miss: Network, first: Tensor, iterations: int) -> Tensor:
+    """Returns the tensor with the least `miss` that a search from the `first` finds."""
+    found = first.requires_grad_()
+    search = torch.optim.LBFGS(
+        [found],
+        max_iter=iterations,
+        history_size=5,
+        tolerance_grad=1e-3,
+        line_search_fn="strong_wolfe",
+    )
+
+    def look() -> Tensor:
+        (found.grad,) = torch.autograd.grad(loss := miss(found), found)
         return loss
 
-    search.step(miss)  # type: ignore[no-untyped-call]
-    return scans.detach()
+    search.step(look)  # type: ignore[no-untyped-call]
+    return found.detach()
 
 
 def _imitate(bottom: nn.Module, overheard: Tensor, public: _Public) -> Network:
