@@ -32,7 +32,9 @@ the held-out studies to be the job's share, and that table marks 593 of them. `r
 scans. `cuts` reads no table, and says so.
 
 `cuts --link-mbit-s` suggests the mildest setting with which an epoch's bytes take 10 minutes at most. We rejected a rule that times the
-arithmetic too, as its advice would change with the machine's load. It never suggests less than 32 KiB.
+arithmetic too, as its advice would change with the machine's load. It never suggests less than a sixteenth of the whole cut.
+At first that floor was 32 KiB for every network. So a network with a cut of 39 KiB was offered no `cut_kib` on a very thin link, and one of many MiB
+would have been offered a size that nobody had tried.
 
 ## Sending fewer
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import math
 
 import pytest
 from msgspec.structs import replace
@@ -90,6 +91,13 @@ def test_the_mildest_setting_that_is_quick_enough_is_suggested(mbit_s, keys, is_
     assert (found.suggested.keys, found.is_quick) == (keys, is_quick)
     assert found.own.cost.hospital == "hospital-1"
     assert 1 < found.own.cost.link_s / (180_000 * 2**19 * 8e-6 / mbit_s) < 1.03
+
+
+def test_the_suggested_size_follows_that_of_the_whole_cut():
+    job = narrow_job(kib=None)
+    whole_kib = 4 * math.prod(network_of(job).activation_shape) / 1024
+    assert whole_kib != 512
+    assert on_a_link(job, 1e-6).suggested.keys == {"cut_kib": math.ceil(whole_kib / 16)}
 
 
 def test_the_predicted_time_on_a_link_includes_settling_and_scoring():

@@ -1,5 +1,6 @@
 """Weighs the settings that make a job send less, for a link of a given speed."""
 
+import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -19,8 +20,9 @@ _FORMATS: list[tuple[CutFormat, CutFormat]] = [
     ("bfloat16", "sparse-bfloat16"),
     ("int8", "sparse-int8"),
 ]
-_SIZES_KIB = 32, 16, 8
-_LEAST_SUGGESTED_KIB = 32  # less may cost accuracy: journal/narrow-cut.md
+# How many times fewer bytes the listed narrow cuts send than float32. Only the first is suggested,
+# as the others may cost accuracy: see journal/narrow-cut.md.
+_NARROWINGS = 16, 32, 64
 
 
 class Cost(NamedTuple):
@@ -52,15 +54,12 @@ def on_a_link(job: Job, mbit_s: float) -> OnALink:
     def option(keys: dict[str, str | int], study: StudyBytes) -> Option:
         return Option(keys, study.usual + study.features, _cost(sending, study, mbit_s))
 
-    options: list[Option] = []
-    for each in (option(*pair) for pair in _settings(job)):
+    options, safe = list[Option](), list[Option]()
+    for written, study, is_safe in _settings(job):
+        each = option(written, study)
         if not options or each.cost.link_s < options[-1].cost.link_s:
             options.append(each)
-    safe = [
-        each
-        for each in options
-        if int(each.keys.get("cut_kib", _LEAST_SUGGESTED_KIB)) >= _LEAST_SUGGESTED_KIB
-    ]
+            safe += [each] * is_safe
     quick = [each for each in safe if each.cost.link_s <= WANTED_EPOCH_S * job.epochs]
     keys = {"cut": job.network.cut, "cut_kib": job.network.cut_kib}
     own = option({key: each for key, each in keys.items() if each}, study_bytes(network_of(job)))
@@ -82,17 +81,20 @@ def _cost(sending: Sending, study: StudyBytes, mbit_s: float) -> Cost:
     return Cost(hospital, sent, link_s(sent, mbit_s))
 
 
-def _settings(job: Job) -> Iterator[tuple[dict[str, str | int], StudyBytes]]:
+def _settings(job: Job) -> Iterator[tuple[dict[str, str | int], StudyBytes, bool]]:
+    """Yields the keys, what a study then sends, and whether they are safe to suggest."""
     plain = replace(job.network, cut=None, cut_kib=None)
     network = network_of(replace(job, network=plain))
-    yield {}, study_bytes(network)
+    yield {}, study_bytes(network), True
     may_be_sparse = not network.why_zeros_matter()
     for dense, sparse in _FORMATS:
         formats = (dense, sparse) if may_be_sparse else (dense,)
         tried = {each: study_bytes(network, wire_of(each, *network.payload)) for each in formats}
         cut, study = min(tried.items(), key=lambda each: each[1].usual)
-        yield {"cut": cut}, study
+        yield {"cut": cut}, study, True
     whole = whole_cut_of(plain, network.setting)
-    for kib in _SIZES_KIB:
+    whole_kib = wire_of("float32", *network.payload).study_bytes / 1024
+    for times in _NARROWINGS:
+        kib = math.ceil(max(whole_kib, network.cut.feature_bytes / 1024) / times)
         if found := bytes_within(replace(plain, cut_kib=kib), whole):
-            yield {"cut_kib": kib}, StudyBytes(found[0], *found)
+            yield {"cut_kib": kib}, StudyBytes(found[0], *found), times == _NARROWINGS[0]

@@ -73,7 +73,10 @@ def show_link(described: dict[str, Any], has_own_scans: bool) -> None:
     limit = f"an epoch's bytes take at most {WANTED_EPOCH_S // 60} minutes"
     why = f"It is the mildest setting with which {limit}."
     if not described["is_quick"]:
-        why = "A smaller size is more likely to cost accuracy, so try it before you rely on it."
+        why = (
+            f"An epoch's bytes then still take over {WANTED_EPOCH_S // 60} minutes. A smaller "
+            "`cut_kib` is more likely to cost accuracy, so try it before you rely on it."
+        )
     print(f"Suggested: {_as_written(suggested['keys'])}. {why}")
 
 
