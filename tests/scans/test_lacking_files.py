@@ -88,3 +88,34 @@ def test_the_named_file_is_all_that_the_job_lacks(tmp_path: Path, monkeypatch, h
 def test_a_file_that_is_found_from_the_code_but_lies_outside_is_refused(tmp_path: Path) -> None:
     with pytest.raises(BadInputError, match=r"outside/model\.safetensors.* Move the file into"):
         provided(project(tmp_path, 'HERE.parent / "outside"'))
+
+
+@pytest.mark.parametrize(
+    ("keys", "words"),
+    [
+        ('cut_kib = 1\ncut = "float32"', "the smallest size that this network can"),
+        ('cut = "sparse"', '`network.cut` cannot be "sparse"'),
+        ('cut_after = ["0", "1"]', "are for a whole model"),
+    ],
+)
+def test_a_job_that_no_node_could_build_is_refused(tmp_path: Path, keys, words) -> None:
+    (path := project(tmp_path, condition="False")).write_text(JOB + keys)
+    network = NETWORK.replace("8, 8", "600, 600").replace("72", "2 * 598 * 598")
+    path.with_name("lacking_network.py").write_text(network)
+    with pytest.raises(BadInputError, match=f"job.toml: .*{words}"):
+        provided(path)
+
+
+@pytest.mark.parametrize(
+    "lack",
+    [
+        "import only_at_the_nodes",
+        "layer.register_forward_hook(lambda *_: __import__('only_at_the_nodes'))",
+        "layer.register_forward_hook(lambda *_: open('/only/at/the/nodes'))",
+    ],
+)
+def test_the_operator_need_not_have_all_that_the_nodes_have(tmp_path: Path, caplog, lack) -> None:
+    path = project(tmp_path)
+    path.with_name("lacking_helper.py").write_text(f"def load(layer):\n    {lack}")
+    assert provided(path).network.build == "lacking_network:build"
+    assert "The kits may therefore lack files" in caplog.text

@@ -36,7 +36,7 @@ from splitledger.config.scans import Scans
 from splitledger.config.training import length_warning
 from splitledger.config.versions import require_known_format
 from splitledger.config.zones import NO_ZONES, Zones
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, is_passing
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import CORE_ROLES, Credentials
 from splitledger.identity.new_kits import RISKS_IN_SCANS
@@ -192,10 +192,12 @@ def tried(job: Job, path: Path, machine: Machine | None, is_new: bool) -> Job:
 
     try:
         job = in_child(listing_files, job)
-    except BadInputError as error:  # this machine need not have all that the code imports
+    except BadInputError as error:
+        if is_new and not is_passing(error) and _has_what_it_builds_from(job):
+            raise BadInputError(f"{path}: {error}") from None
         refuse_idle_keys(job, path, Traits())
         log.warning(
-            "%s\nThe kits may therefore lack files that the network reads. `splitledger preflight "
+            "%s The kits may therefore lack files that the network reads. `splitledger preflight "
             "KIT` checks that. Nor can `trunk_memory_mib`, `in_flight` and "
             "`numerics.threads_a_pass` be chosen here, so set them if the network is large.",
             error,
@@ -225,6 +227,17 @@ def tried(job: Job, path: Path, machine: Machine | None, is_new: bool) -> Job:
     if warning := export_warning(job):
         log.warning(warning)
     return job
+
+
+def _has_what_it_builds_from(job: Job) -> bool:
+    """An operator's machine need not have all that the code imports or reads."""
+    from splitledger.crashes import in_child
+    from splitledger.learning.network.lacking_files import require_what_it_builds_from
+
+    try:
+        return bool(in_child(require_what_it_builds_from, job))
+    except BadInputError:
+        return False
 
 
 def _tell_of_the_history(job: Job, is_due: bool) -> None:

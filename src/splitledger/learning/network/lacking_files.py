@@ -34,6 +34,7 @@ from splitledger.learning.network.user_code import (
     is_copied,
     sources,
 )
+from splitledger.learning.studies import SYNTHETIC_FINDINGS
 from splitledger.learning.tensors import encode
 
 _MOST_BUILDS = 40  # after which the message names folders, or more files than are needed
@@ -56,6 +57,25 @@ def listing_files(job: Job) -> Job:
         with contextlib.suppress(Exception):
             try_evaluation(job, network)
     return replace(job, network=with_files(job.network))
+
+
+def require_what_it_builds_from(job: Job) -> Job:
+    """Raises `BadInputError` if this machine may lack a library or a file that the network needs.
+
+    Otherwise a network that cannot be built here could not be built by any node.
+    """
+    as_defined(job.network, Setting(len(job.data.findings) or SYNTHETIC_FINDINGS, (job.seed,)))
+    try:
+        network_of(job)
+    except BadInputError as error:
+        if is_passing(error) or _is_for_a_lack(error):
+            raise
+    return job
+
+
+def _is_for_a_lack(error: BaseException | None) -> bool:
+    is_a_lack = isinstance(error, ImportError | OSError)
+    return is_a_lack or (error is not None and _is_for_a_lack(error.__context__))
 
 
 def require_files_listed(job: Job) -> Job:
