@@ -44,10 +44,26 @@ those seconds, or if the drop meets a rebuild. If no saved step has read the pat
 - Each command writes one file that is named after its content. Copies in the credentials, the state folder and the mirror merge by union, with no lock.
 - An ID that no study has is refused, since a slip would leave the real patient in. `--anyway` is for a register of opt-outs.
 
+## A kit from before the drop
+
+At first, a whole kit that went back to an older backup, without a mirror, undid the drop. If no saved step had used a stand-in yet, the hospital trained on the patient again, and said
+nothing. If one had, its rebuild failed for good. We had taken that for a limit, as nothing on the machine knows of the drop. But the log can know.
+
+| Option | Result |
+|---|---|
+| A new entry, or a field in `Join` | The servers would learn of each drop, unless every `Join` had the field and it was encrypted. That changes an entry. |
+| The digest of a step's inputs, which a vote has anyway | It shows only a stand-in that has been used, and never a held-out patient. |
+| **The count of dropped patients, hidden in the nonce of each `Join`** | No size or entry changes, and a hospital without drops makes the same nonce as before. |
+
+The nonce's last 8 bytes were a keyed digest. Three of them now mask the count, and the other five also cover it, so a server can neither read it nor change it. A forger's chance has
+grown from one in 2^64 to one in 2^40, for each try at a running hospital. A hospital that hears of a larger count than its own notes that beside its credentials, for all jobs. It then waits, and
+its commands send nothing. Once `drop` has been given again, its rebuild lets the stand-ins in at that same `Join`, and so gives the saved steps again.
+
 ## What is left
 
-- If the whole kit is restored from a backup that is older than the drop, and no mirror answers, nothing on the machine knows of the drop. If the files were
-  deleted, the hospital refuses to start. If not, a job that has used a stand-in since cannot be rebuilt, and a new job would train on the patient.
+- A restored kit learns of a drop only from a job that has joined since, as it reads that job's log. A drop between jobs is in no log until the next job begins, and a new job may begin before a
+  closed one has been checked. On its way to that `Join`, a rebuild sends the earlier steps again, also those that read the patient.
+- The log has only a count, so to drop as many other patients would also end the wait. If the backup lacks several drops, the rebuild needs them one by one, in their order, and needs the files.
 - Keyed digests of the patient's ID, pictures and labels stay in the credentials. So do the rows in `evaluation/`, until a person deletes them.
 - After a `rewind` to before the drop, the hospital cannot rebuild the steps that read the patient.
 - Only spellings that `patients.digest_of` takes for one ID are matched. `MRN-17` and `17` must both be named.

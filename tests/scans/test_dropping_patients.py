@@ -19,6 +19,7 @@ from splitledger.data.stand_ins import StandIns
 from splitledger.errors import BadInputError, DroppedError
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.protocol.accounts import Batches
+from splitledger.protocol.signatures import Signer
 from splitledger.storage.files import is_in_use
 from tests.alliance.kits import Kits
 from tests.clusters import splitledger, wait_until
@@ -142,6 +143,18 @@ def test_a_later_drop_changes_only_the_batches_that_read_its_studies() -> None:
         assert gone[cut] in before or (read == before).all()
 
 
+def test_a_join_hides_the_count_of_drops_from_all_but_its_hospital() -> None:
+    own, other, salt = Signer(SECRET, "run"), Signer(b"a guess", "run"), b"s" * 16
+    for count in 0, 1, 256, 70_000:
+        nonce = own.nonce_after(3, b"last", salt, count)
+        assert own.dropped_in(3, b"last", nonce) == count and len(nonce) == 16
+        assert other.dropped_in(3, b"last", nonce) is own.dropped_in(2, b"last", nonce) is None
+        for bit in range(128):
+            forged = (int.from_bytes(nonce) ^ 1 << bit).to_bytes(16)
+            assert own.dropped_in(3, b"last", forged) is None
+        assert len({own.nonce_after(n, b"last", salt, count)[8:11] for n in range(50)}) == 50
+
+
 @pytest.mark.parametrize("has_mirror", [False, True])
 def test_a_job_outlasts_new_scans_a_drop_and_lost_disks(tmp_path: Path, has_mirror: bool) -> None:
     job = make_scans(tmp_path, "--hospitals", 1, "--studies", 24, "--epochs", 500).read_text()
@@ -158,6 +171,10 @@ def test_a_job_outlasts_new_scans_a_drop_and_lost_disks(tmp_path: Path, has_mirr
             os.killpg(kits.processes[NAME].pid, signal.SIGKILL)
             kits.processes[NAME].wait()
             shutil.rmtree(kit.state(NAME))
+
+        def lose_the_credentials_too() -> None:
+            shutil.rmtree(own.folder)
+            shutil.copytree(backup, own.folder)
 
         kits.until_more_saved(NAME, 8)
         splitledger("pause", kits.root)
@@ -178,16 +195,26 @@ def test_a_job_outlasts_new_scans_a_drop_and_lost_disks(tmp_path: Path, has_mirr
         said = splitledger("drop", kit.root, "01005", "1030", "--wait-s", 200).stdout
         assert "1 of their studies to train on, and 1 held out" in said and "may now delete" in said
         assert len([*kit.cache(NAME).glob("*/*")]) == 24 + 64 - 2
+        splitledger("resume", kits.root)
+        if not has_mirror:  # so only the log knows of the drop
+            kits.until_more_saved(NAME, 12)
+            lose_the_state_disk()
+            lose_the_credentials_too()
+            kits.start(NAME)
+            node, history = kits.processes[NAME], kit.history(NAME)
+            submitted = history.read_text().count('"submitted"')
+            wait_until(lambda: "IDs of 2 patient" in kits.said_by(NAME) or node.poll() is not None)
+            assert node.poll() is None and history.read_text().count('"submitted"') == submitted
+            assert "`splitledger drop` for them" in splitledger("replay", kit.root, status=2).stderr
+            splitledger("drop", kit.root, "1005", "1030", "--wait-s", 200)
         for number in "00005", "00030":
             next(scans.glob(f"{number}.*")).unlink()
-        splitledger("resume", kits.root)
         kits.until_more_saved(NAME, 8)
         splitledger("pause", kits.root)
 
         lose_the_state_disk()
         if has_mirror:
-            shutil.rmtree(own.folder)
-            shutil.copytree(backup, own.folder)
+            lose_the_credentials_too()
         kits.start(NAME)
         splitledger("stop", kits.root)
         assert kits.processes[NAME].wait(200) == 0, kits.said_by(NAME)

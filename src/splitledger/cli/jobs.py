@@ -273,5 +273,5 @@ def drop(
         )
     if not done.idle:
         print("You may now delete their files and rows, also those in the folders `evaluation`.")
-    later = "" if config.mirror else " Without a mirror, an older backup would undo this drop."
+    later = "" if config.mirror else " Without a mirror, an older backup would lack this drop."
     print(f"Back up `credentials/` and `jobs/` again.{later}")

@@ -8,6 +8,9 @@ A job then *replaces* the places of those patients' studies: see `stand_ins.py`.
 have read them can never be computed again. So the job's `Replaced` keeps the hospital's checkpoint
 of that moment with its credentials, and a rebuild or a replay begins there instead of at the seed.
 Until then the places are *pending*: no new step reads them, but a rebuild still may.
+
+A kit that has gone back to a backup may lack a list. So each `Join` hides in the log how many
+patients had been dropped by then, and a kit that knows of fewer notes that it is *lacking* some.
 """
 
 import contextlib
@@ -25,6 +28,7 @@ from splitledger.protocol.steps import digest
 from splitledger.storage.files import files_in, make_folder
 
 FOLDER, LISTS, REPLACED = "dropped", "dropped-" + 32 * "[0-9a-f]", "studies.replaced"
+_LOGGED = "dropped-by-the-log"  # beside that folder, and for all jobs
 
 
 class Kept(msgspec.Struct, frozen=True):
@@ -57,6 +61,18 @@ def patients_in(credentials: Path) -> frozenset[bytes]:
 def add(credentials: Path, patients: Collection[bytes]) -> None:
     folder, listed = make_folder(enrolment_of(credentials) / FOLDER), sorted(patients)
     manifest.write_record(folder / name_of(manifest.encoded(listed)), listed)
+
+
+def note_logged(credentials: Path, count: int) -> None:
+    manifest.write_record(enrolment_of(credentials) / _LOGGED, count)
+
+
+def lacking_in(credentials: Path) -> int:
+    """Returns how many more patients some job's log shows to be dropped than the lists name."""
+    logged = None
+    with contextlib.suppress(BadInputError):  # that log will tell of them again
+        logged = manifest.read_record(enrolment_of(credentials) / _LOGGED, int)
+    return max(0, logged - len(patients_in(credentials))) if logged else 0
 
 
 def replaced_in(credentials: Path) -> Replaced:

@@ -94,7 +94,7 @@ class Fingerprint:
             for place, study in enumerate(own.by_place)
         ]
         self._require_as_many()
-        self._is_listed = bool(fixed.manifest) and self._kept == self._now
+        self.is_listed = bool(fixed.manifest) and self._kept == self._now  # just as it is
         cells = "labels or variables" if own.training[0].variables else "labels"
         pairs = enumerate(zip(self._kept, self._now, strict=False))
         self.changes = {place: how for place, pair in pairs if (how := _change(*pair, cells))}
@@ -130,9 +130,9 @@ class Fingerprint:
     def fix_the_list(self) -> None:
         """Is called before the hospital first asks to join, and whenever it has joined."""
         path = self._path.with_name(manifest.NAME)
-        if not (self._is_listed and path.exists()):
+        if not (self.is_listed and path.exists()):
             manifest.write_record(path, listed := self.manifest())
-            self._manifest, self._is_listed = listed, True
+            self._manifest, self.is_listed = listed, True
 
     def replace_pending(self, saved: Batches, kept: Callable[[], drops.Kept]) -> None:
         """`saved` must have every batch that can ever be saved with the pending studies."""

@@ -14,10 +14,11 @@ from pathlib import Path
 
 import msgspec
 
+from splitledger.concurrency import Waits
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import FAILING_APART_S, LOOK_S, MIRROR_EVERY_S
 from splitledger.data import drops
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, StartAgainError
 from splitledger.hospital import rewinds
 from splitledger.hospital.copies import Seals
 from splitledger.hospital.gate import Gate, kit_of
@@ -62,6 +63,19 @@ async def keep_watching(config: NodeConfig, gate: Gate) -> None:
             gate.require_no_new_drop()
         with contextlib.suppress(BadInputError, OSError):  # as while the node file is being edited
             await spread_lists(config)  # since the mirror may have been away, or been replaced
+
+
+def require_as_many(credentials: Path, own: int, logged: int) -> None:
+    if logged > own:
+        drops.note_logged(credentials, logged)
+        raise StartAgainError("the log shows that this kit is from before a drop")
+
+
+async def until_none_is_lacking(config: NodeConfig, gate: Gate, waits: Waits) -> None:
+    """The list may come from `drop`, or from a mirror that was away. It ends this process."""
+    if lack := gate.lacking_drops():
+        with waits.on(lack):
+            await keep_watching(config, gate)
 
 
 def _whole_lists(folder: Path) -> dict[str, bytes]:

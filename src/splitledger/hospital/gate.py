@@ -95,6 +95,16 @@ class Gate:
                 "Run this command again."
             )
 
+    def lacking_drops(self) -> str:
+        """Says what the kit needs before any study may leave, if it has lost a drop."""
+        if not (count := drops.lacking_in(self._own.folder) if self._job.data.findings else 0):
+            return ""
+        return (
+            f"the IDs of {count:,} patient(s) whom this hospital has dropped since the backup that "
+            "its kit was restored from. Run `splitledger drop` for them again, or restore a later "
+            "backup"
+        )
+
     def _lists_of_the_dropped(self) -> set[str]:
         """This comes before every message. Without any drop, it needs no file descriptor."""
         names = os.listdir(self._drops) if self._drops.exists() else ()  # noqa: PTH208
@@ -128,6 +138,8 @@ class Gate:
         self, record: Egress, waits: Waits, check: Callable[[], None] = lambda: None
     ) -> Egress:
         """Returns a record that takes only what may leave. `check` may refuse more."""
+        if lack := self.lacking_drops():
+            raise BadInputError(f"Nothing of the studies leaves without {lack}.")
         return _Guarded(self, record, waits, check)
 
     def _try_to_read(self) -> str:

@@ -121,6 +121,10 @@ class HospitalPorts:
     accept_studies: Callable[[Batches], None] = lambda saved: None
     # If patients were dropped, it is told the same, once a checkpoint has all those batches.
     take_drop: Callable[[Batches], None] | None = None
+    may_drop_early: bool = False  # in a rebuild, as `accept_studies` would have nothing to accept
+    dropped: int = 0  # how many patients its site has dropped, which each `Join` hides
+    # Is told how many its site had dropped by each `Join` in the log. Raises if it lacks any.
+    require_drops: Callable[[int], None] = lambda dropped: None
     mirror: MirrorFiles | None = None
     job_records: JobRecords | None = None
     # Raises if this batch has a study that has changed, and that is not accepted yet.
@@ -165,6 +169,8 @@ class Hospital:
         self._unheard: collections.deque[Item] = collections.deque()  # of the latest news
         self._is_caught_up = False
         self._has_joined = False
+        self._take_drop = ports.take_drop  # until it has
+        self._is_drop_due = False  # as an earlier self had taken it in, at the last `Join`
         self._keeps_starts = keeps_starts(job, bool(ports.mirror))
         self._trunk_version = 0  # the newest that it has heard of
         self._open: dict[StepId, tuple[Attempt, asyncio.Task[None]]] = {}
@@ -337,10 +343,11 @@ class Hospital:
         while not self._has_joined:
             await self._join(self.state.incarnation)
         self._ports.accept_studies(self.state.batches)
-        if self._ports.take_drop:
+        if self._take_drop:
             self._store.is_checkpoint_wanted = True
             await self._changed.until(lambda: self._store.checkpointed_steps == self.state.applied)
-            self._ports.take_drop(self.state.batches)
+            self._take_drop(self.state.batches)
+            self._take_drop = None
         await race(
             self._submit(),
             self._tell_of_a_pause(),
@@ -366,7 +373,7 @@ class Hospital:
         await self._home.propose(join, lambda: self.state.incarnation > last)
 
     def _join_after(self, last: int, its_nonce: bytes) -> Join:
-        nonce = self._store.signer.nonce_after(last, its_nonce, self._salt)
+        nonce = self._store.signer.nonce_after(last, its_nonce, self._salt, self._ports.dropped)
         voucher, studies = (None, 0) if last else (self._voucher, self._job.studies_of(self._name))
         left_open, has_mirror = self._history.left_open(last), bool(self._ports.mirror)
         return self._store.signer.signed(
@@ -374,10 +381,9 @@ class Hospital:
         )
 
     def _note_joined(self, joined: Joined) -> None:
-        nonce_with = functools.partial(
-            self._store.signer.nonce_after, self.state.incarnation, self.state.nonce
-        )
-        if self._has_joined and joined.nonce == nonce_with(joined.nonce):
+        signer, own_count = self._store.signer, self._ports.dropped
+        dropped = signer.dropped_in(self.state.incarnation, self.state.nonce, joined.nonce)
+        if self._has_joined and dropped is not None:
             if bytes(_TURN_BYTES) < joined.nonce[:_TURN_BYTES] < self._salt[:_TURN_BYTES]:
                 raise FencedError(
                     "An older copy of this hospital has joined, and is about to stop."
@@ -391,12 +397,15 @@ class Hospital:
         self._store.require_own_key(joined.key)
         self._ports.note_joined()
         self._require_own_count(joined.studies)
+        self._ports.require_drops(dropped or 0)
         self.state.key, self.state.studies = joined.key, joined.studies
         # A checkpoint from before its first `Join` may have been made with another count.
         self.state.batches.recount(self._job.steps_of(self._name))
         self.state.incarnation, self.state.sequence = joined.incarnation, 0
         self.state.nonce = joined.nonce
-        self._has_joined = self._mirror.has_joined = joined.nonce == nonce_with(self._salt)
+        is_own = dropped is not None and joined.nonce[:8] == self._salt[:8]
+        self._has_joined = self._mirror.has_joined = is_own
+        self._is_drop_due = self._ports.may_drop_early and not is_own and dropped == own_count
 
     async def _join_again(self) -> int:
         """It had finished, but may have another mirror now, for which no earlier waiver may speak.
@@ -560,6 +569,10 @@ class Hospital:
             if isinstance(item.fact, Marked):
                 await self._checkpoint(item.fact.snapshot)
                 self._parts.note_kept(item.fact.snapshot)
+            elif self._take_drop and self._is_drop_due and not self._store.is_rewound:
+                await self._checkpoint()  # the steps after that `Join` have read stand-ins
+                self._take_drop(state.batches)
+                self._take_drop = None
             elif self._store.is_checkpoint_due:
                 await self._checkpoint()
 
@@ -662,7 +675,11 @@ class Hospital:
 
     async def _recompute(self, save: Save) -> bytes:
         told = itertools.filterfalse(self._is_forged, self._unheard)
-        later = (item.fact.save for item in told if isinstance(item.fact, Saved))
+        facts = (item.fact for item in told)
+        ahead = itertools.takewhile(
+            lambda f: not (self._take_drop and isinstance(f, Joined)), facts
+        )
+        later = (fact.save for fact in ahead if isinstance(fact, Saved))
         lost = (each for each in later if not self._stored_gradient(each))
         if not (self._rebuilder.is_under_way or self._has_joined):
             await self._report_ahead()  # a rebuild is long, and may turn out to be impossible

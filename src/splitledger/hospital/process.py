@@ -1,5 +1,6 @@
 """What `splitledger hospital` runs: a hospital on real sockets, disks and studies."""
 
+import functools
 import logging
 import random
 import stat
@@ -18,7 +19,7 @@ from splitledger.config.node import NodeConfig
 from splitledger.config.own_limits import own_limits
 from splitledger.config.policy import Policy, why_unprotected
 from splitledger.crashes import check_in_child
-from splitledger.data import sides
+from splitledger.data import drops, sides
 from splitledger.data.opening import (
     as_trained,
     counted,
@@ -197,6 +198,7 @@ async def _take_part(
 
     async def train_on(records: SqliteRecords, waits: Waits) -> None:
         await gate.read_again(waits)
+        await dropping.until_none_is_lacking(config, gate, waits)
         began_with = gate.policy
         shares = began_with.share_scores and not is_corrected
         policy = msgspec.structs.replace(began_with, share_scores=shares)
@@ -252,6 +254,10 @@ async def _take_part(
                 ports = replace(ports, require_unchanged=fingerprint.require_unchanged)
                 ports = replace(ports, note_judged=note_judged, stamp_of=fingerprint.stamp_of)
                 ports = replace(ports, inputs_of=fingerprint.inputs_of)
+                count = len(drops.patients_in(credentials.folder))
+                as_many = functools.partial(dropping.require_as_many, credentials.folder, count)
+                ports = replace(ports, dropped=count, require_drops=as_many)
+                ports = replace(ports, may_drop_early=fingerprint.is_listed)
             accepted = gate.as_accepted(job)
             hospital = Hospital(
                 config.name, config.run, accepted, terms, model, secret, voucher, ports, policy
