@@ -183,6 +183,9 @@ class Site(Node):
             if is_alone and await asyncio.to_thread(keeping.is_whole, state, kept.stamp):
                 self._unasked.add(duty.run)
             return ""
+        if self._name in (job := self._job(duty)).newcomers:  # whom no server would know yet
+            sites = ", ".join(job.awaited_for(self._name, self._copy.queue.asking))
+            return f"{sites or 'the queue'} to let this site join job {job.name}"
         awaited = await self._awaited_consent(duty) or await self._enter_late(self._job(duty))
         return awaited or await super()._prepare(duty)
 

@@ -37,10 +37,8 @@ def hospital_in(place: Path, name: str | None) -> NodeConfig:
         return folder.node(name)
     config = load_kit(place)
     if role_of(config.name) != "hospital" or name not in (None, config.name):
-        raise BadInputError(
-            f"{place} is the kit of {config.name}. Name the kit of the hospital whose model you "
-            "want."
-        )
+        wanted = name or "a hospital"
+        raise BadInputError(f"{place} is the kit of {config.name}. Name the kit of {wanted}.")
     return config
 
 
