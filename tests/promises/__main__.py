@@ -30,6 +30,7 @@ from tests.promises import (
     long_links,
     membership,
     mistakes,
+    months,
     one_ledger,
     one_model,
     own_limits,
@@ -48,16 +49,19 @@ from tests.promises import (
 )
 from tests.promises.enrolment import Enrolled
 from tests.promises.judge import cause, judge
+from tests.promises.lasting import Lasting
 from tests.promises.rig import Launcher, Rig, Stuck, enclosed
 from tests.stored.releases import EARLIER
 
 LONGEST_S = 1800  # of one scenario. It only ends a checker that hangs, and judges no promise.
+LONGER = {"months": 3}  # times that, as it is many scenarios in one
 CORES = 2  # for each of the scenarios that are played at once
 
 # Longest first. Those that measure time are played one at a time, after the others.
 SCENARIOS = {
     play.__name__.replace("_", "-"): play
     for play in (
+        months.months,
         partitions.partitions,
         refusals.refusals,
         restores.restore,
@@ -114,6 +118,7 @@ SCENARIOS |= {
 }
 RIGS = dict.fromkeys(["launcher", "scores"], Launcher)
 RIGS |= dict.fromkeys(["refusals", "restore", "mistakes", "guides"], Enrolled)
+RIGS["months"] = Lasting
 # With the row for which each must have timed a gap.
 ALONE = {
     "lost-zone": "Z3",
@@ -147,7 +152,7 @@ def play(seed, scenario, keep):
                 enclosed(sys.executable, "-m", "tests.promises", seed, scenario, "--inside", home),
                 capture_output=True,
                 text=True,
-                timeout=LONGEST_S,
+                timeout=(longest_s := LONGEST_S * LONGER.get(scenario, 1)),
             )
             record = (
                 json.loads((home / "record.json").read_text())
@@ -155,7 +160,7 @@ def play(seed, scenario, keep):
                 else done.stderr[-1500:] or "it was killed"
             )
         except subprocess.TimeoutExpired:
-            record = f"it had not ended after {LONGEST_S} s"
+            record = f"it had not ended after {longest_s} s"
         evidence = keep / f"{scenario}-{seed}-{time.strftime('%Y%m%d-%H%M%S')}"
         if isinstance(record, str) or any(broken for _, broken in judge(record).values()):
             shutil.rmtree(home / "gathered", ignore_errors=True)

@@ -4,6 +4,7 @@ Only this module knows a format, and it imports nothing of splitledger.
 """
 
 import contextlib
+import datetime
 import itertools
 import json
 import mmap
@@ -16,6 +17,8 @@ from pathlib import Path
 import msgspec
 import numpy
 from blake3 import blake3
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
 
 
 def digest(data, secret=None):
@@ -213,6 +216,53 @@ def egress(data):
     """The time, peer, kind, step and size in each whole line of an egress record."""
     fields = map(str.split, data[: data.rfind(b"\n") + 1].decode().splitlines())
     return [[float(each[0]), *each[1:4], int(each[4])] for each in fields]
+
+
+def record_from(path, offset=0):
+    """A history's or an egress record's bytes from there on, with those in its sealed segments."""
+    index = path.with_name(f"{path.name}.index")
+
+    def cuts():
+        return [*map(str.split, index.read_text().splitlines())] if index.exists() else []
+
+    while True:
+        listed, start, found, is_open_file_listed = cuts(), 0, b"", False
+        with path.open("rb") as file:
+            if cuts() != listed:  # it has just been sealed
+                continue
+            for number, end, seal, *_ in listed:
+                if offset < int(end):
+                    name = f"{path.name}.{int(number):06}-{seal[:16]}"
+                    found += (path.parent / "sealed" / name).read_bytes()[max(0, offset - start) :]
+                file.seek(int(end) - start - len(seal) - 1)
+                start, is_open_file_listed = int(end), file.read(len(seal)) == seal.encode()
+            file.seek(max(0, offset - start))
+            return found if is_open_file_listed else found + file.read()
+
+
+def age_certificate(credentials, authorities, ends_at):
+    """Signs a node's certificate again, as one of 825 days whose life ends at that time."""
+    old = x509.load_pem_x509_certificate((credentials / "certificate.pem").read_bytes())
+    kind = "core" if "core" in old.issuer.rfc4514_string() else "edge"
+    key = serialization.load_pem_private_key((authorities / f"{kind}-key.pem").read_bytes(), None)
+    end = datetime.datetime.fromtimestamp(ends_at, datetime.UTC)
+    start = end - (old.not_valid_after_utc - old.not_valid_before_utc)
+    draft = x509.CertificateBuilder(
+        old.issuer, old.subject, old.public_key(), old.serial_number, start, end, [*old.extensions]
+    )
+    signed = draft.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
+    for path in credentials / "certificate.pem", authorities / f"issued/{credentials.name}.0.pem":
+        path.write_bytes(signed)
+
+
+def end_of_certificate(credentials):
+    signed = x509.load_pem_x509_certificate((credentials / "certificate.pem").read_bytes())
+    return signed.not_valid_after_utc.timestamp()
+
+
+def is_a_servers_note(path):
+    """Whether it says how much of the log the server has stored, which grows in a pause too."""
+    return path.name.startswith("stored-")
 
 
 def revocation_lists(kit):

@@ -43,6 +43,12 @@ def write_scans(folder, count, pixels):
 class Enrolled(Rig):
     provision_options = ()
 
+    def __init__(self, home, scenario, seed):
+        super().__init__(home, scenario, seed)
+        self.planted, self._pixels = PLANTED, numpy.random.default_rng(seed)
+        (share := home / "mirrors").mkdir()
+        shell(f"mount -t tmpfs tmpfs '{share}'")  # a mirror on the state disk would not count
+
     def kit(self, name, job="first"):
         kit = self.dir if name == "operator" else self.home / "at" / name
         return kit if job == "first" else kit / "jobs" / job
@@ -61,7 +67,7 @@ class Enrolled(Rig):
     def egress(self, name, job, records="*.log"):
         """The lines of the node's egress record, and of those of `serve` and the commands."""
         paths = (self.kit(name, job) / "egress").glob(records)
-        return [line for path in paths for line in disks.egress(path.read_bytes())]
+        return [line for path in paths for line in disks.egress(disks.record_from(path))]
 
     def sent(self, name, job="first"):
         """Counts the messages that can have a tensor or a score."""
@@ -74,19 +80,23 @@ class Enrolled(Rig):
             job["egress_of_commands"] = {
                 site: self.egress(site, name, "*.checks.log") for site in self.hospitals
             }
+            job["egress_of_serve"] = {  # and of `approve`
+                site: self.egress(site, name, "*.queue.log")
+                + self.egress(site, name, "*.answers.log")
+                for site in self.hospitals
+            }
 
     def _adapt_kits(self):
-        self.planted = PLANTED
-        (share := self.home / "mirrors").mkdir()
-        shell(f"mount -t tmpfs tmpfs '{share}'")  # a mirror on the state disk would not count
-        pixels = numpy.random.default_rng(self.record["seed"])
-        for name in *self.nodes, *self.others:
+        """Only the nodes that are new get a kit."""
+        new = [name for name in (*self.nodes, *self.others) if not self.kit(name).exists()]
+        for name in new:
             shutil.copytree(self.dir / "kits" / name, self.kit(name))
-        for name, count in self.record["jobs"]["first"]["spec"]["studies"].items():
+        studies = self.record["jobs"]["first"]["spec"]["studies"]
+        for name in (each for each in studies if each in new):
             self.certify(name)
             (self.kit(name) / "network").mkdir(exist_ok=True)
             shutil.copy(self.home / "tiny.py", self.kit(name) / "network")
-            write_scans(self.scans(name), count, pixels)
+            write_scans(self.scans(name), studies[name], self._pixels)
             self.set_policy(name)
 
     def gathered(self):

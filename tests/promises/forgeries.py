@@ -353,3 +353,50 @@ def an_epoch_gets_a_second_score(record, job):
 def a_size_depends_on_the_scans(record, job):
     step = saved(job)[0]["step_id"].partition("/")[2]
     next(line for line in job["egress"]["hospital-0"] if line[2:4] == ["Activations", step])[4] -= 4
+
+
+@breaks("M3")
+def a_drop_shortens_a_batch(record, job):
+    saved(job, job["dropped"][0])[-1]["studies"] -= 1
+
+
+@breaks("M5")
+def replay_hides_what_a_drop_leaves_out(record, job):
+    job["dropped"].append("hospital-0")
+
+
+def erring(record):
+    return next(each for each in record["faults"] if each["kind"] == "wrong")
+
+
+@breaks("W4")
+def a_wrong_step_is_saved(record, job):
+    erring(record)["began"] = 0
+
+
+@breaks("W2")
+def an_outvoted_server_saves_steps(record, job):
+    erring(record).update(began=0, named=0)
+
+
+@breaks("U11")
+def the_switch_takes_over_a_minute(record, job):
+    delay(record, job, "U11", 60.1)
+    record["stalls"][-1]["ended"] += 60.1
+
+
+def weighed_twice(record):
+    early, late = record["levels"]
+    return early[process := min(early.keys() & late.keys())], late[process]
+
+
+@breaks("M12")
+def a_process_leaks_files(record, job):
+    early, late = weighed_twice(record)
+    late[0] = early[0] + 9
+
+
+@breaks("M12")
+def a_process_leaks_memory(record, job):
+    early, late = weighed_twice(record)
+    late[2] = 1.1 * early[2] + 9

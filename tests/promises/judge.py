@@ -7,6 +7,7 @@ import base64
 import bisect
 import collections
 import functools
+import itertools
 import json
 import math
 import re
@@ -16,9 +17,13 @@ import numpy
 from tests.promises.rig import LATE, STOPPED, fingerprint
 
 # By the row that a stall is timed for.
-GAPS_S = {"L1": 5.0, "L9": 5.0, "L10": 10.0, "L17": 5.0, "Z3": 10.0}
+GAPS_S = {"L1": 5.0, "L9": 5.0, "L10": 10.0, "L17": 5.0, "U11": 60.0, "Z3": 10.0}
 ADDED_S = 2.0  # to the longest gap of the calm before, for L20 and Q16
 KEPT_SPEED, KEPT_FROM_S = 0.8, 5.0  # for L18
+WRONG_STEPS = 100  # for W1
+MORE_FILES, LEVEL_SHARE, MORE_MIB = 8, 1.1, 8.0  # for M12
+# Two for each of 80 passes or copies at once, of 42 workers, and of 20 versions of the trunk.
+MOST_POOLED = 2 * (80 + 42 + 20)
 TIMED = {*GAPS_S, "C4", "C6", "C7", "L3", "L5", "L18", "L19", "L20"}  # each asks only how soon
 LOSSES = ("wipe", "rollback", "damage", "rewind", "stranded", "scratch", "destroy")
 SMALL = {
@@ -51,7 +56,7 @@ def recorded_bytes(lines):
 def judge(record):
     """Returns, by promise, how many things were compared and which of them break it."""
     verdicts = collections.defaultdict(lambda: [0, []])
-    findings = [*whole_run(record), *queue(record)]
+    findings = [*whole_run(record), *queue(record), *levels(record)]
     for name, job in record["jobs"].items():
         if "run" in job and not job.get("is_removed"):
             view = Job(record, name, job)
@@ -66,6 +71,8 @@ def judge(record):
                 settlements,
                 zones,
                 replay,
+                drops,
+                wrong_servers,
                 autopsies,
                 orders,
                 gaps,
@@ -160,6 +167,23 @@ class Job:
             and f["ended"] >= after
             for f in self.record["faults"]
         )
+
+    def wrong_steps(self):
+        """Yields each time that a server erred, with its saved steps that are or may be wrong.
+
+        In a job that checks every pass, none may be.
+        """
+        is_strict = self.spec.get("training", {}).get("check_every_pass")
+        for fault in self.record["faults"]:
+            if fault["kind"] == "wrong" and fault["job"] == self.name:
+                began, ended, surely, maybe = fault["began"], fault["ended"], [], []
+                for step in self.saved:
+                    name = step["step_id"]
+                    if self.saves.get(name, {}).get("server") in fault["nodes"]:
+                        first, last = (self.times.get((name, e), 0) for e in ("submitted", "saved"))
+                        surely += [step] * (began < first and last < ended)
+                        maybe += [step] * (began < last and first < ended and not is_strict)
+                yield fault, surely, maybe
 
     def between(self, earlier, later):
         """The seconds between two times of day, less any jump of that clock.
@@ -332,7 +356,7 @@ def histories(job):
 
 def boundary(job):
     for name, lines in job.job["egress"].items():
-        for _, peer, kind, _, size in lines:
+        for _, peer, kind, _, size in *lines, *job.job.get("egress_of_serve", {}).get(name, ()):
             most = (
                 5 << 10
                 if kind in SMALL
@@ -595,18 +619,27 @@ def replay(job):
         verify["status"] == 0,
         f"verify exits {verify['status']}: {(verify['out'] + verify['err'])[:400]}",
     )
-    yield (
-        "R1",
-        replayed["status"] == 0,
-        f"replay exits {replayed['status']}: {replayed['err'][-400:]}",
-    )
+    said = f"replay exits {replayed['status']}: {replayed['err'][-400:]}"
+    wrong = [step["step_id"] for _, _, maybe in job.wrong_steps() for step in maybe]
+    if wrong and (replayed["status"] or any(surely for _, surely, _ in job.wrong_steps())):
+        is_named = any(f"step {step} " in replayed["err"] for step in wrong)
+        yield "W8", replayed["status"] == 1 and is_named, f"{wrong[0]} is wrong, and {said}"
+        return
+    if dropped := sorted({*job.job.get("dropped", ())}):
+        left_out = re.findall(r"not checked: (.*)", replayed["err"])
+        pattern = r"the first \d+ steps of (\S+), because it has since dropped patients.*"
+        named = sorted(re.sub(pattern, r"\1", each) for each in left_out)
+        yield "M5", replayed["status"] == 3 and named == dropped, said
+    else:
+        yield "R1", replayed["status"] == 0, said
     parties = json.loads(replayed["out"] or "{}")
     for node in job.hospitals + job.servers if parties else ():
         if files := job.job["files"][node]:
             own, said = files[max(files, key=int)]["digest"], parties.get(node, {})
+            agreeing = {own, None} if node in dropped else {own}  # None: not from the seed
             yield (
                 "R1",
-                own == said.get("replayed") == said.get("live"),
+                own == said.get("live") and said.get("replayed") in agreeing,
                 f"{node}'s last snapshot has the digest {own}, and replay says {said}",
             )
     if "exported" in job.job and not job.spec.get("training", {}).get("keep_best"):
@@ -618,6 +651,24 @@ def replay(job):
             wanted and wanted <= set(job.job["exported"].values()),
             "the exported trunk is not the last snapshot's",
         )
+
+
+def drops(job):
+    size = job.spec["batch_size"]
+    for step in job.saved if job.job.get("dropped") else ():
+        planned = min(size, job.spec["studies"][step["hospital"]] - size * step["batch"])
+        said = f"{step['step_id']} has {step['studies']} studies, and its batch had {planned}"
+        yield "M3", step["studies"] == planned, said
+
+
+def wrong_servers(job):
+    is_strict = job.spec.get("training", {}).get("check_every_pass")
+    for fault, surely, _ in job.wrong_steps():
+        said = f"{fault['nodes'][0]} has saved {len(surely)} steps while it erred"
+        yield ("W4", not surely, said) if is_strict else ("W1", len(surely) <= WRONG_STEPS, said)
+        named = fault.get("named", math.inf)
+        late = [step for step in surely if job.times[step["step_id"], "submitted"] > named]
+        yield "W2", not late, f"{fault['nodes'][0]} has saved {len(late)} steps since it was named"
 
 
 def autopsies(job):
@@ -874,6 +925,20 @@ def whole_run(record):
         )
 
 
+def levels(record):
+    """Compares the processes that have lived through two pauses, and all the faults between."""
+    for early, late in itertools.pairwise(record.get("levels", ())):
+        for process in early.keys() & late.keys():
+            (files, _, mib), (now_files, pooled, now_mib) = early[process], late[process]
+            said = f"{process} went from {files} to {now_files} open files"
+            yield "M12", now_files <= files + MORE_FILES, said
+            yield "M12", pooled <= MOST_POOLED, f"{process} has pooled {pooled} files"
+            is_level = now_mib <= LEVEL_SHARE * mib + MORE_MIB
+            yield "M12", is_level, f"{process} went from {mib:.0f} to {now_mib:.0f} MiB"
+        roles = {process.split()[0].partition("-")[0] for process in early.keys() & late.keys()}
+        yield "M12", len(roles) == 4, f"only processes of {sorted(roles)} have been weighed"
+
+
 def exclude_each_other(record, name, other):
     ours, theirs = (record["jobs"][each]["spec"]["studies"].keys() for each in (name, other))
     return name != other and ("first" in (name, other) or bool(ours & theirs))
@@ -925,7 +990,8 @@ def queue(record):
     asked, done = {}, {}  # when each was first given, and when it first succeeded
     for command in record["commands"]:
         verb, words = command["words"][0], command["words"]
-        if verb in ("submit", "retry", "approve", "decline") and "changed.toml" not in words:
+        is_of_a_job = not {"changed.toml", "--newcomer"} & {*words}
+        if verb in ("submit", "retry", "approve", "decline") and is_of_a_job:
             key = verb, words[-1], command["by"]
             asked.setdefault(key, command["began"])
             if command["status"] == 0:

@@ -322,7 +322,10 @@ class Rig:
         return path
 
     def provision(self, together=(), mirrors=False):
-        """`together` lists the groups of nodes that share a machine. Returns the command."""
+        """`together` lists the groups of nodes that share a machine. Returns the command.
+
+        `mirrors` lists the hospitals that have one, or is true for all.
+        """
         core = [*self.servers, *MEMBERS]
         groups = [
             *together,
@@ -388,7 +391,7 @@ class Rig:
         if done["status"]:
             return done
         self._adapt_kits()
-        for name in self.hospitals if mirrors else ():
+        for name in self.hospitals if mirrors is True else mirrors or ():
             self.mirror(name).mkdir(parents=True)
             path = self.node_file(name)
             path.write_text(f'mirror = "{self.mirror(name)}"\n{path.read_text()}')
@@ -726,9 +729,8 @@ class Rig:
         """Copies the whole lines that are new. Nothing that was copied is ever read again."""
         with self._reading:
             for key, path in self._files():
-                with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
-                    file.seek(len(self.copies[key]))
-                    new = file.read()
+                with contextlib.suppress(FileNotFoundError):
+                    new = disks.record_from(path, len(self.copies[key]))
                     self.copies[key] += (new := new[: new.rfind(b"\n") + 1])
                     if key[2] == "history":
                         self.told[key[:2]] += lines(new)
@@ -889,7 +891,7 @@ class Rig:
             copy, job = bytes(self.copies[name, hospital, kind]), record["jobs"][name]
             job["kept"][f"{hospital} {kind}"] = [
                 disks.digest(copy),
-                disks.digest(path.read_bytes()[: len(copy)] if path.exists() else b""),
+                disks.digest(disks.record_from(path)[: len(copy)] if path.exists() else b""),
             ]
             if kind == "history":
                 job["told"][hospital] = self.told[name, hospital]
