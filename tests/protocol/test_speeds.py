@@ -103,3 +103,20 @@ def test_no_sender_catches_up_into_a_short_queue() -> None:
     for _ in range(100):
         path.run(0.1)
         assert path.speed.catch_up_s == LEAST_CATCH_UP_S
+
+
+@pytest.mark.parametrize(("queue_s", "is_left_to_tcp"), [(0.02, True), (5.0, False)])
+def test_a_thin_path_is_left_to_tcp_unless_its_queue_grows_long(queue_s, is_left_to_tcp) -> None:
+    path = Path(queue_s, lost_share=0.01)
+    path.bytes_s, path.most_bytes_s = LINK_BYTES_S / 40, 1.03 * LINK_BYTES_S / 40
+    path.speed.payload_bytes = 16 << 20
+    assert path.run(120)[0] > 0.95
+    assert (path.speed.full_s < 0) == is_left_to_tcp
+
+
+def test_probes_through_jitter_are_seldom() -> None:
+    path = Path(queue_s=0.05)
+    path.run(5)
+    path.most_bytes_s, path.jitter_s, path.swing_s = 0.9 * LINK_BYTES_S, 0.007, 0.004
+    paces = [path.run(0.05) and path.speed.pace_bytes_s for _ in range(600)]
+    assert 0 < sum(pace > 1.3 * LINK_BYTES_S for pace in paces) < 120

@@ -5,11 +5,14 @@ every small message wait behind. So pieces are *paced*, and the pace follows wha
 
 - Until the path is first *full*, the pace only spreads TCP's windows over a round trip.
 - It is full only if packets queued or were lost in numbers. Windows, a busy processor and stray
-  losses thus never lower the pace.
+  losses thus never lower the pace. On a *thin* path, where a payload takes long and small windows
+  soon recover, it takes far more of either. Filling such a path is best left to TCP.
 - The sender then *rests* just below the best rate of late, which is its speed.
 - After a rest it *probes* with a gain: as much as would build only a short queue before that was
   noticed. While the rate keeps up, the gain doubles. Each probe that fails halves the next one,
   and doubles the rest before it. So a speed that was found in another sender's queue does not last.
+  Jitter or lateness hides a small gain. The gain then doubles anyway, until the path is full or the
+  gain is at its most.
 - The speed falls only if the path stays full in rests, and only to the best rates of those. So it
   cannot sink below what really arrives. If the rate then falls along with the pace, and nothing is
   lost, the path was not to blame. The speed then returns, and only losses lower it for a while.
@@ -33,10 +36,12 @@ SHORTEST_REST, LONGEST_REST = 2, 32  # rounds
 QUEUE_S = 0.006  # beyond the shortest round trip. A shorter queue shows itself by its losses.
 LOST_SHARE = 0.005
 LEAST_CATCH_UP_S, _MOST_CATCH_UP_S = 0.0007, 0.03
+_JITTERS = 3  # times the jitter: a shorter queue may be no more than that
 _LEAST_PUNCTUAL = 0.1
 _BURST_SHARE = 0.04  # of a round's bytes. So many are lost only to a queue.
 _MARGIN_STEP, _LEAST_MARGIN, _MENDS = 0.04, 0.8, 100  # rounds, in which one step is taken back
 _LARGE_WINDOWS_BYTES = 2 << 20
+_THIN_QUEUE, _THIN_LOST_SHARE = 0.05, 0.08  # of a payload's time, and of its bytes
 _WINDOWS_GAIN = 1.25  # as they have grown since the last look
 _TELLING_GAIN = 1.2  # a rate that keeps up with this is no error in timing
 _BURST_BYTES = 16 << 20  # after about so much, a sender pauses by itself
@@ -75,12 +80,13 @@ class Speed:
         self.bytes_s = 0.0  # until a round has ended
         self.full_s = -math.inf  # when it was last found full
         self.margin = 1.0
+        self.payload_bytes = 0  # the last one's size
         self.catch_up_s, self._borne_s = LEAST_CATCH_UP_S, _MOST_CATCH_UP_S
         self._windows_bytes_s = math.inf
         self._gain, self._resting, self._next_rest = LEAST_GAIN, 0, SHORTEST_REST
         self._rates = collections.deque[float](maxlen=_LATELY)
         self._rested = collections.deque[_Round](maxlen=_LATELY)
-        self._jitter_s = 0.0
+        self._jitter_s = self._rested_at_bytes_s = 0.0
         self._late_s = self._busy_s = 0.0  # since the last round
         self._late_shares = collections.deque([0.0], maxlen=_LATELY)
         self._fell_from = 0.0, -math.inf  # a speed, and the round in which a queue alone lowered it
@@ -130,50 +136,59 @@ class Speed:
     def _end_round(self, at_s: float) -> None:
         spans_s, looks, limits = zip(*self._round, strict=True)
         self._round.clear()
-        arrived_bytes = sum(look.arrived_bytes for look in looks)
-        lost_share = sum(look.lost_bytes for look in looks) / arrived_bytes
-        is_lossy = lost_share > LOST_SHARE
-        jitter_s = statistics.fmean(look.jitter_s for look in looks)
-        self._jitter_s = jitter_s = max(jitter_s, self._jitter_s * (1 - 1 / _LATELY))
-        has_queue = min(look.queue_s for look in looks[len(looks) // 2 :]) > QUEUE_S + 2 * jitter_s
-        is_full = (is_lossy or has_queue) and statistics.median(limits) > 0
-        ended = _Round(arrived_bytes / sum(spans_s), is_full, is_lossy)
         self._late_shares.append(self._late_s / self._busy_s)
         self._late_s, self._busy_s, self._rounds = 0.0, 0.0, self._rounds + 1
+        jitter_s = statistics.fmean(look.jitter_s for look in looks)
+        self._jitter_s = max(jitter_s, self._jitter_s * (1 - 1 / _LATELY))
+        arrived_bytes = sum(look.arrived_bytes for look in looks)
+        lost_share = sum(look.lost_bytes for look in looks) / arrived_bytes
+        best_bytes_s = max(self.bytes_s, bytes_s := arrived_bytes / sum(spans_s))
+        are_windows_large = best_bytes_s * looks[-1].round_trip_s > _LARGE_WINDOWS_BYTES
+        spare_s = _THIN_QUEUE * self.payload_bytes / best_bytes_s
+        is_thin = spare_s > 2 * QUEUE_S and not are_windows_large
+        is_lossy = lost_share > (_THIN_LOST_SHARE if is_thin else LOST_SHARE)
+        full_s = max(spare_s if is_thin else QUEUE_S, _JITTERS * self._jitter_s)
+        has_queue = min(look.queue_s for look in looks[len(looks) // 2 :]) > full_s
+        is_full = (is_lossy or has_queue) and statistics.median(limits) > 0
         was_bold = self.pace_bytes_s > _TELLING_GAIN * self.bytes_s
-        due_bytes_s = max(self.bytes_s, (self.bytes_s + self.pace_bytes_s) / 2)
-        has_room = self._windows_bytes_s > self.pace_bytes_s and self.catch_up_s > LEAST_CATCH_UP_S
-        is_excused = has_room and not is_lossy
-        has_kept_up = ended.bytes_s > due_bytes_s * (self._punctual if is_excused else 1)
-        # One round alone may seem quick, if acknowledgements were held up before it.
-        if not (is_full and self._resting):
-            self._rates.append(ended.bytes_s)
-            self.bytes_s = max(self.bytes_s, sorted(self._rates)[-2:][0])
-        if is_full and self.full_s == -math.inf:  # the rates before it were only of small windows
-            self.bytes_s = max(self.bytes_s, ended.bytes_s, self._likely_bytes_s * (not is_lossy))
-            has_kept_up = False
-        if self._resting:
-            self._rest(ended)
-        elif has_kept_up:
-            self._next_rest = SHORTEST_REST if self._gain >= _TELLING_GAIN else self._next_rest
-            self._gain = min(self._gain if is_lossy else 2 * self._gain - 1, MOST_GAIN)
-        elif is_full and (is_lossy or ended.bytes_s > _NEARLY * self.bytes_s):
-            self._resting, self._next_rest = self._next_rest, min(2 * self._next_rest, LONGEST_REST)
-            unnoticed_s = min(looks[-1].round_trip_s + sum(spans_s), _BURST_BYTES / self.bytes_s)
-            risked_s = 0.0 if is_lossy else RISKED_S * SHORTEST_REST / self._resting
-            self._gain = min(max(1 + risked_s / unnoticed_s, LEAST_GAIN), MOST_GAIN)
-        elif jitter_s > QUEUE_S / 4 and not is_full:  # which hides whether a small gain is kept up
-            self._gain = min(self._gain * LEAST_GAIN, MOST_GAIN)
+        unnoticed_s = min(looks[-1].round_trip_s + sum(spans_s), _BURST_BYTES / best_bytes_s)
+        self._follow(_Round(bytes_s, is_full, is_lossy), is_thin, unnoticed_s)
         if is_full:
             self.full_s = at_s
         queue_s = max(look.queue_s for look in looks)
         self._note_queue(queue_s, lost_share > _BURST_SHARE / 2 and not was_bold)
-        is_short = queue_s < QUEUE_S
-        is_costly = (
-            is_full and is_short and self.bytes_s * looks[-1].round_trip_s > _LARGE_WINDOWS_BYTES
-        )
+        is_costly = is_full and queue_s < QUEUE_S and are_windows_large
         change = _MARGIN_STEP * (-1 if is_costly and lost_share > _BURST_SHARE else 1 / _MENDS)
         self.margin = min(max(self.margin + change, _LEAST_MARGIN), 1.0)
+
+    def _follow(self, ended: _Round, is_thin: bool, unnoticed_s: float) -> None:
+        """Sets the speed and the gain. A probe that is too quick goes on for `unnoticed_s`."""
+        has_kept_up = ended.bytes_s > max(self.bytes_s, (self.bytes_s + self.pace_bytes_s) / 2)
+        # One round alone may seem quick, if acknowledgements were held up before it.
+        if not (ended.is_full and self._resting):
+            self._rates.append(ended.bytes_s)
+            self.bytes_s = max(self.bytes_s, sorted(self._rates)[-2:][0])
+        if ended.is_full and self.full_s == -math.inf:  # the rates before were of small windows
+            likely_bytes_s = 0.0 if ended.is_lossy else self._likely_bytes_s
+            self.bytes_s, has_kept_up = max(self.bytes_s, ended.bytes_s, likely_bytes_s), False
+        is_noisy = _JITTERS * self._jitter_s > QUEUE_S or self._punctual < _NEARLY
+        is_noisy &= self.catch_up_s > LEAST_CATCH_UP_S and self.full_s > -math.inf
+        if self._resting:
+            self._rest(ended)
+        elif has_kept_up:
+            self._next_rest = SHORTEST_REST if self._gain >= _TELLING_GAIN else self._next_rest
+            self._gain = min(self._gain if ended.is_lossy else 2 * self._gain - 1, MOST_GAIN)
+        elif not ended.is_full and (is_thin or (is_noisy and 2 * self._gain - 1 < MOST_GAIN)):
+            self._gain = min(2 * self._gain - 1, MOST_GAIN)
+        elif is_noisy or (
+            ended.is_full and (ended.is_lossy or ended.bytes_s > _NEARLY * self.bytes_s)
+        ):
+            if _NEARLY * self.bytes_s > self._rested_at_bytes_s:
+                self._next_rest = SHORTEST_REST
+            self._resting, self._next_rest = self._next_rest, min(2 * self._next_rest, LONGEST_REST)
+            risked_s = 0.0 if ended.is_lossy else RISKED_S * SHORTEST_REST / self._resting
+            self._gain = min(max(1 + risked_s / unnoticed_s, LEAST_GAIN), MOST_GAIN)
+            self._rested_at_bytes_s = self.bytes_s
 
     def _note_queue(self, queue_s: float, has_overflowed: bool) -> None:
         """TCP's times are smoothed, so they show about half of a stall or a burst."""

@@ -82,8 +82,10 @@ class Link:
 
     @contextlib.contextmanager
     def sending(self, path: Path, rank: float) -> Iterator[Sender]:
-        if not any(each.path is path for each in self._senders):  # so it was idle, and not late
-            path.cells[FREE_S] = max(path.cells[FREE_S], time.monotonic())
+        in_use = [each.path for each in self._senders]
+        for cells, is_idle in (path.cells, path not in in_use), (self.cells, not in_use):
+            if is_idle:  # so there is nothing to catch up on
+                cells[FREE_S] = max(cells[FREE_S], time.monotonic())
         self._senders.append(sender := Sender(path, (rank, next(self._numbers))))
         self._give_places()
         if path.lanes:

@@ -50,6 +50,7 @@ class Outgoing(TlsPool[_Leaving]):
                     sender.cells[READY] = size_bytes
                     self._ring()
 
+        self._path.speed.payload_bytes = memoryview(data).nbytes
         with self._link.sending(self._path, rank) as sender:
             payload = _Leaving(ticket, memoryview(data).cast("B"), sender.cells)
             if cleared:
