@@ -16,10 +16,12 @@ Times = dict[str, float]
 
 
 def warm_steps(trace: Path) -> list[Times]:
-    """Returns the last step of the start, and all after it."""
+    """Returns the last step of the start, and all after it. The first step has run alone."""
     steps = [json.loads(line) for line in trace.read_text().splitlines()]
     warm_s = min(steps[0].values()) + WARMING_S
-    return steps[max(0, sum(max(step.values()) <= warm_s for step in steps) - 1) :]
+    return steps[
+        max(min(1, len(steps) - 1), sum(max(step.values()) <= warm_s for step in steps) - 1) :
+    ]
 
 
 def steps_per_s(steps: list[Times]) -> float:
