@@ -104,11 +104,11 @@ class Rig:
         return Credentials(self.folder / "credentials" / name)
 
     def client(
-        self, name: str = "trunk-0", generation: int = 0, members: list[str] = MEMBERS
+        self, name: str = "trunk-0", generation: int = 0, members: list[str] = MEMBERS, **more: Any
     ) -> EtcdLedger:
         addresses = [self.members[member].client for member in members]
         tls = self.credentials(name).client_context()
-        self.clients.append(EtcdLedger(addresses, tls, generation))
+        self.clients.append(EtcdLedger(addresses, tls, generation, **more))
         return self.clients[-1]
 
     def session(self, name: str) -> aiohttp.ClientSession:

@@ -106,7 +106,7 @@ class Server(Node):
             generation = revocations.generation
             tls = revocations.guard(copy.credentials.client_context())
             members = members_nearest_first(copy.config)
-            ledger = EtcdLedger(members, tls, generation.number)
+            ledger = EtcdLedger(members, tls, generation.number, reads_in_batches=True)
             try:
                 later = until_replaced(generation.rank, revocations, copy.credentials, members)
                 await race(self._follower.run(ledger, generation), later)

@@ -11,19 +11,24 @@ line still arrive.
 
 A member that the coordinator has found slow is tried last, and its watch is given up too.
 
+A member sends each write to each watch by itself, which is most of its work and delays the next
+commit. But a watch that opens behind the log is sent all that it has missed at once. So a reader
+that is in no hurry `reads_in_batches`: while the log grows fast, it closes its watch for a moment,
+or until it has written something itself.
+
 What one member holds may be damaged. If two hold what no server would write, the ledger is spoilt.
 """
 
 import asyncio
 import contextlib
 import functools
-import random
 import ssl
 from collections.abc import AsyncGenerator, Awaitable, Callable, Collection, Mapping
 from typing import NamedTuple
 
 import aiohttp
 
+from splitledger.concurrency import Signal, now_s
 from splitledger.config.node import NodeConfig, host_of
 from splitledger.config.timing import (
     GIVE_UP_S,
@@ -67,11 +72,21 @@ class _Written(NamedTuple):
 
 Write = Callable[[Gateway], Awaitable[Header]]
 
+FAST_ENTRIES_S = 80  # from which a new connection for each batch costs less than it saves
+BATCH_S = 1.0
+
 
 def members_nearest_first(config: NodeConfig) -> list[str]:
-    """Returns the members' addresses. One on this machine saves two hops in every commit."""
-    members = [member.client for member in config.members.values()]
-    random.shuffle(members)  # so that the servers spread over them
+    """Returns the members' addresses. One on this machine saves two hops in every commit.
+
+    The servers spread evenly over the members, and those of a failed member over the others.
+    """
+    members = [config.members[name].client for name in sorted(config.members)]
+    place = [*config.servers, config.name].index(config.name)
+    turn, first = divmod(place, len(members))
+    rest = members[first + 1 :] + members[:first]
+    second = turn % max(1, len(rest))
+    members = [members[first], *rest[second:], *rest[:second]]
     own = host_of(config.servers[config.name]) if config.name in config.servers else None
     return sorted(members, key=lambda address: host_of(address) != own)
 
@@ -85,8 +100,10 @@ class EtcdLedger:
         tls: ssl.SSLContext,
         generation: int = 0,
         names: Mapping[str, str] | None = None,
+        reads_in_batches: bool = False,
     ) -> None:
         """`names` says which member has each address."""
+        self._reads_in_batches, self._written = reads_in_batches, Signal()
         self._names, self._avoided = names or {}, set[str]()
         self._addresses = list(addresses)  # in the order in which we try them
         self._tls = tls
@@ -229,6 +246,7 @@ class EtcdLedger:
         """The member that has answered is tried first next time."""
         self._addresses.sort(key=lambda address: address != written.member.address)
         self._highest = max(self._highest, written.position)
+        self._written.notify()
 
     async def _carried(self, member: Gateway, cluster_id: int) -> list[bytes]:
         """They are one large value, which every server may be reading over one thin link."""
@@ -243,6 +261,22 @@ class EtcdLedger:
         if position < bootstrap.position:
             yield (await self._carried(member, cluster_id))[position - bootstrap.trimmed :]
             position = bootstrap.position
+        while True:
+            async with contextlib.aclosing(self._watched(source, position)) as batches:
+                since, since_s = position, now_s()
+                async for entries in batches:
+                    position += len(entries)
+                    yield entries
+                    is_fast = position - since > FAST_ENTRIES_S * (now_s() - since_s + BATCH_S)
+                    if self._reads_in_batches and is_fast and position >= self._highest:
+                        break
+                    if now_s() > since_s + 3 * BATCH_S:
+                        since, since_s = position, now_s()
+            await self._written.until(lambda: self._highest > position, BATCH_S)  # noqa: B023
+
+    async def _watched(self, source: _Written, position: int) -> AsyncGenerator[list[bytes], None]:
+        """Yields what one watch delivers, until it raises."""
+        member, bootstrap = source.member, source.bootstrap
         async with contextlib.AsyncExitStack() as stack:
             async with asyncio.timeout(WATCH_QUIET_S):
                 opening = member.watch(bootstrap.revision_of(position + 1))
