@@ -90,7 +90,7 @@ class Stepper:
         is_early = self.is_streamed and trunk.can_start_early
         given = self.served, room, True
         early = timed("forward", trunk.prepare, *given, hides=True) if is_early else None
-        shares = 1 / PARTS, 1 / 2, 1
+        shares = 1 / 4, 1
         parts = [int(share * len(sent)) for share in shares]
         ends = (timed("begin", make, end, hides=end > parts[0]) or end for end in parts)
         for end in self.pieces(sent, room, ends):

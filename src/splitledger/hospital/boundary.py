@@ -7,8 +7,7 @@ and of the size that the cut and its bitmaps give. Every message is in the egres
 the disk, before it is on the wire.
 
 A payload may then travel in pieces, which count as parts of its message: see `lanes.py`. If the
-activations leave while they are being made, each part has a line of its own first, with the size
-and the digest so far.
+activations leave while they are being made, their first part gets a line of its own beforehand.
 """
 
 import asyncio
@@ -21,7 +20,7 @@ import msgspec
 from blake3 import blake3
 
 from splitledger.buffers import aligned_buffer
-from splitledger.concurrency import both, now_s, race, stop
+from splitledger.concurrency import now_s, race, stop
 from splitledger.config.policy import Policy
 from splitledger.config.timing import LONGEST_CONVERSATION_S, RETRY_SOON_S
 from splitledger.errors import BadInputError, FatalError
@@ -109,8 +108,8 @@ Outgoing = (
 
 Turn = Callable[[], Awaitable[None]]  # returns when a message may leave
 
-# Where the activations' early parts end. Each is made and recorded while the one before leaves.
-_PARTS, _LEAST_PART_BYTES = (1 / 8, 1 / 2), 1 << 20
+# Of the activations. It takes a fast link about as long as the rest takes to be made and recorded.
+_FIRST_PART, _LEAST_PART_BYTES = 1 / 4, 1 << 20
 _CACHED_BYTES = 1 << 20  # so much is made at a time, and hashed while it is in the cache
 _THIN_TURN = 1.1  # times a download. The next step's backward pass may overlap what is left.
 
@@ -145,29 +144,21 @@ class Parcel:
 
 
 class Unfinished:
-    """A step's activations, which leave in parts while the later parts are being made."""
+    """A step's activations, of which the `first` part leaves while the rest is being made."""
 
-    def __init__(self, data: memoryview, make: Making, to_the_end: bool = False) -> None:
+    def __init__(self, data: memoryview, make: Making, first_bytes: int) -> None:
         self.data, self._make, self._hasher = data, make, blake3()
-        self.made = Parcel(b"", b"")
-        self.make_more(to_the_end)
+        self.first = self._made(0, first_bytes)
 
-    @property
-    def is_whole(self) -> bool:
-        return len(self.made.data) == len(self.data)
+    def finish(self) -> Parcel:
+        """It is for a worker's thread."""
+        return self._made(len(self.first.data), len(self.data))
 
-    def make_more(self, to_the_end: bool = False) -> Parcel:
-        """Makes the next part, or all the rest. It is for a worker's thread."""
-        done_bytes, size_bytes = len(self.made.data), len(self.data)
-        ends = (int(each * size_bytes) for each in _PARTS if not to_the_end)
-        made_bytes = next(
-            (end for end in ends if end >= done_bytes + _LEAST_PART_BYTES), size_bytes
-        )
-        for start in range(done_bytes, made_bytes, _CACHED_BYTES):
-            self._make(end := min(made_bytes, start + _CACHED_BYTES))
+    def _made(self, done_bytes: int, size_bytes: int) -> Parcel:
+        for start in range(done_bytes, size_bytes, _CACHED_BYTES):
+            self._make(end := min(size_bytes, start + _CACHED_BYTES))
             self._hasher.update(self.data[start:end])
-        self.made = Parcel(self.data[:made_bytes], self._hasher.digest(DIGEST_BYTES))
-        return self.made
+        return Parcel(self.data[:size_bytes], self._hasher.digest(DIGEST_BYTES))
 
 
 def begin_step(
@@ -175,8 +166,10 @@ def begin_step(
 ) -> tuple[HospitalPass, Parcel | Unfinished]:
     """Like `begin_pass`, but it leaves what it can to be computed behind the wire."""
     own = model.begin(state, batch)
-    activations = Unfinished(*own.leaving(), to_the_end=not has_lanes)
-    return own, activations.made if activations.is_whole else activations
+    data, make = own.leaving()
+    if has_lanes and len(data) >= 2 * _LEAST_PART_BYTES:
+        return own, Unfinished(data, make, max(int(_FIRST_PART * len(data)), _LEAST_PART_BYTES))
+    return own, Unfinished(data, make, len(data)).first
 
 
 def begin_pass(model: HospitalModel, state: bytes, batch: int) -> tuple[HospitalPass, Parcel]:
@@ -215,31 +208,29 @@ class Outlet:
         payload: Parcel | Unfinished,
         workers: Workers | None,
     ) -> None:
-        """The message leaves with the first part of its payload. `workers` make the later parts."""
+        """The message leaves with the first part of its payload. `workers` make the rest."""
         whole_bytes = memoryview(payload.data).nbytes
         checked = self._checked(message, whole_bytes)
-        made = asyncio.Queue[Parcel]()
-        made.put_nowait(payload if isinstance(payload, Parcel) else payload.made)
+        first = payload if isinstance(payload, Parcel) else payload.first
 
-        async def make() -> None:
+        async def finish(unfinished: Unfinished) -> Parcel:
+            assert workers
             await asyncio.sleep(0)  # in which the first part's line goes to the disk
-            while isinstance(payload, Unfinished) and not payload.is_whole:
-                assert workers
-                made.put_nowait(await workers.run(payload.make_more))
+            return await workers.run(unfinished.finish)
 
         async def recorded() -> AsyncIterator[int]:
-            size_bytes = 0
-            while size_bytes < whole_bytes:
-                part = await made.get()
-                while not made.empty():  # so a slow disk is waited for once, and not for each
-                    part = made.get_nowait()
-                is_first, size_bytes = not size_bytes, len(part.data)
-                await self._note(Activations.__name__ if size_bytes == whole_bytes else PART, part)
-                if is_first:
-                    await self._channel.send(checked)
-                yield size_bytes
+            await self._note(PART if rest else Activations.__name__, first)
+            await self._channel.send(checked)
+            yield len(first.data)
+            if rest:
+                await self._note(Activations.__name__, await rest[0])
+                yield whole_bytes
 
-        await both(pool.send(ticket, payload.data, cleared=recorded()), make())
+        rest = [] if isinstance(payload, Parcel) else [asyncio.create_task(finish(payload))]
+        try:
+            await pool.send(ticket, payload.data, cleared=recorded())
+        finally:
+            await stop(*rest)
 
     def _checked(self, message: Outgoing, size_bytes: int | None) -> Outgoing:
         message, kind = self._declared(message), type(message)
@@ -399,7 +390,7 @@ class Exchange:
         else:
             if isinstance(activations, Unfinished):
                 assert workers
-                activations = await workers.run(activations.make_more, True)
+                activations = await workers.run(activations.finish)
             async with contextlib.AsyncExitStack() as writing:
 
                 async def turn() -> None:
