@@ -71,7 +71,8 @@ and fully loaded. The first had one core, and the second had two cores and the t
 | `compare` of two baselines, with the plot | 6.6; 6.8 | 82; 75 |
 | `evaluate` of a baseline | 14; 15 | 150; 111 |
 
-`combine` reads one small file for each hospital, whatever its size, and was not timed. With `--made-up`, all 180,000
+`combine` reads one small file for each hospital, whatever its size. With made-up files of 40 hospitals and 14 findings, and with the plot, it took
+8.9 s of processor time for the counts of 200 studies and 9.9 s for those of 180,000, once each on shared cores. With `--made-up`, all 180,000
 studies are in the test. On one core, the intervals of 14 AUROCs then took 0.47 s at one site and 0.95 s at 40. One mean
 absolute error, which is resampled, took 9.9 s. The plot of 40 sites and 14 findings took 7.7 s.
 
