@@ -90,3 +90,7 @@ Machines that are all as quick as the best need 532 s.
 
 We had expected a third from giving the large hospitals the quick servers. But a hospital that falls behind has more steps left, so its neighbours already move away. And the servers' links are two thirds full, so there is no quiet
 server to give. A `WORTH` of 15% is even harmful: `tests.simulation.links --share 0.08` took 34.6 s with it, against 24.4 s. **What binds is four steps in flight, each of which queues at a server's link.** So we kept none of these.
+
+### The second look
+
+**The question for separate machines** is whether the mended pace holds on busy hosts, and on which hops the way from a vote to its news spends its 110 ms with 16 busy servers. One machine's cores are too few to time those hops.
