@@ -94,3 +94,25 @@ server to give. A `WORTH` of 15% is even harmful: `tests.simulation.links --shar
 ### The second look
 
 **The question for separate machines** is whether the mended pace holds on busy hosts, and on which hops the way from a vote to its news spends its 110 ms with 16 busy servers. One machine's cores are too few to time those hops.
+
+These were 60 other machines, of a Zen 5, on quieter hosts. The code was about 6405b6af. Plain TCP carried 364 steps a second with every hospital sending to every server, so the limit was 275 s.
+
+**The pace held, and the job made 170 to 195 steps a second.** The five largest hospitals made 6.3 to 9.2 each. One whose host withheld 55% made 3.3, and needed 388 ms for an upload. From a vote to its news took 80 ms
+at the median: 20 for the round trip, 28 for the two commits, 5 for the log's sync, and the rest in six short hops.
+
+Four changes then took turns by the clock within one run, in all 16 combinations of 20 s each. These are their effects, by least squares.
+
+| | steps a second in all | at each of the five largest | their ms from the grant on, and the next five's |
+|---|---|---|---|
+| as it is | 187 | 8.2 | 429 |
+| homes are evened only once in each 25th of the time left | +1 | 0.0 | −6 |
+| a server always spaces its uploads, by its fastest path | −3 | −0.1 | +3 |
+| no limit by staleness, and 16 credits a server | +3 | +0.5 | −1 |
+| the job's pace is a sixth slower, so small hospitals crowd less | −18 | −0.3 | −10 |
+| the standard error | 3 | 0.3 | 14 |
+
+**None helps.** Homes that never change had seemed to gain 9% in the first look, but that was the hosts' noise. A step's payloads take about 110 ms each, where a tunnel alone needs 25. Each passes its hospital's tunnel,
+which is half full, and its server's, which is 60% full, and both directions share a tunnel's one thread.
+
+We then struck one machine every 25 s. A server that lost power, was paused or was cut off cost gaps of at most 2.9, 4.0 and 3.5 s, and the coordinator and a member under 2.6 s. The rest of that run is void. We had not synced
+the kits after copying them, so the machines that lost power found their node files empty. With two members down, the job waited as it should.
