@@ -72,9 +72,10 @@ def test_a_console_renews_all_but_a_retired_hospital_and_notices_an_old_kit(tmp_
         kits.kill("ledger-0", "ledger-1", SITE)
         shutil.copytree(backup, holders[SITE].folder, dirs_exist_ok=True)
         kits.serve("ledger-0", "ledger-1", SITE)
-        kits.until_more_saved(SITE)
-        said = splitledger("certificate", "renew", kits.root, status=1).stderr
-        assert f"{SITE}: two holders" in said and metrics()[f'disputed{{node="{SITE}"}}'] == 1
+        kits.until_more_saved(SITE)  # which need not come after its request for a renewal
+        renew = "certificate", "renew", kits.root
+        wait_until(lambda: f"{SITE}: two holders" in splitledger(*renew, status=1).stderr)
+        assert metrics()[f'disputed{{node="{SITE}"}}'] == 1
 
 
 def test_bad_input_is_refused_and_changes_nothing(tmp_path) -> None:
