@@ -7,7 +7,9 @@ saved. Only the scenes with a sample excuse such a step, and only at the faulty 
 import asyncio
 import collections
 import contextlib
+import gc
 import itertools
+import weakref
 from collections.abc import Iterator
 from unittest import mock
 
@@ -325,3 +327,37 @@ def test_seeds_with_checks_and_a_faulty_server_keep_the_promises() -> None:
     rare = "server outvoted in a pass", "servers in a dispute", "server reinstated"
     rare += "witness was sent the version", "witness began a RepeatSum", "refused: miscomputed"
     assert [each for each in rare if not seen[each]] == []
+
+
+@pytest.mark.parametrize("fault", ["none", "a server errs", "a witness dies", "a hospital dies"])
+def test_a_checks_buffers_are_freed_without_the_garbage_collector(monkeypatch, fault: str) -> None:
+    """It may not come for minutes, and no budget counts them once their step is over."""
+    buffers, copy, has_given = [], repeats.Repeats._copy, repeats.Check.has_given
+
+    def watched(data) -> memoryview:
+        if asyncio.get_running_loop().name == "trunk-0":
+            buffers.append(weakref.ref(data := memoryview(data)))
+        return data
+
+    async def copied(own, activations):
+        return watched(await copy(own, activations))
+
+    monkeypatch.setattr(repeats.Repeats, "_copy", copied)
+    monkeypatch.setattr(repeats.Check, "has_given", lambda c, b, *r: has_given(c, watched(b), *r))
+    gc.disable()
+    try:
+        with training(EVERY_PASS) as alliance:
+            run_for(alliance, 0.3)
+            if fault == "a server errs":
+                make_faulty(alliance, 0, "features")
+            elif fault != "none":
+                dying = alliance.servers[1:] if "witness" in fault else alliance.hospitals
+                for machine in dying:
+                    machine.go_down(power=False)
+            run_for(alliance, 1)
+            if "dies" not in fault:
+                order(alliance, Pause(0), for_s=0.1)
+            run_for(alliance, 12)
+            assert len(buffers) > 10 and not sum(each() is not None for each in buffers)
+    finally:
+        gc.enable()

@@ -177,7 +177,7 @@ class Admission:
                     yield (granted := Granted(channel, expires_s, claim, payloads))
             is_done = True
         except BaseException as error:
-            _free_buffers(error)
+            free_buffers(error)
             if isinstance(error, TimeoutError):
                 raise self._why_ended(claim, has_begun=bool(granted)) from None
             raise
@@ -203,7 +203,7 @@ class Admission:
             await self._changed.until(lambda: turn not in budget.to_repeat)
             yield
         except BaseException as error:
-            _free_buffers(error)
+            free_buffers(error)
             raise
         finally:
             if turn in budget.to_repeat:
@@ -267,7 +267,7 @@ def _silence_of(channel: Channel) -> Callable[[], float]:
     return silent_s
 
 
-def _free_buffers(error: BaseException | None) -> None:
+def free_buffers(error: BaseException | None) -> None:
     """A traceback keeps its frames' buffers alive, which would outlast their grant."""
     while error is not None:
         traceback.clear_frames(error.__traceback__)

@@ -8,7 +8,6 @@ failure into a gap. That witness is then left alone for long enough that such wa
 """
 
 import asyncio
-import contextlib
 import itertools
 import math
 from collections.abc import Awaitable, Callable
@@ -22,6 +21,7 @@ from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Networ
 from splitledger.protocol.verdicts import is_confirmed, sides_by
 from splitledger.trunk.differences import Differences
 from splitledger.trunk.membership.peers import Peers
+from splitledger.trunk.passes.admission import free_buffers
 
 _REST_TIMES = 20  # as long as a witness has been awaited in vain
 
@@ -82,7 +82,7 @@ class Poll:
     _witnesses: Witnesses
     _work: Computed
     _seen: int  # as in `Differed`
-    _send: Sending
+    _send: Sending | None  # until it is closed
     _usual_s: float  # for which a witness is awaited, unless the last one took longer
     _until_s: float  # when the result is of no more use
     _is_needed: bool  # it may not be used unchecked
@@ -114,6 +114,7 @@ class Poll:
 
     async def aclose(self) -> None:
         """Returns once nothing reads the work's memory any more."""
+        self._send = None  # as the error of a task that is cancelled may keep this poll alive
         await stop(*self._asked.values())
 
     async def _hear_more(self) -> bool:
@@ -144,11 +145,16 @@ class Poll:
 
     async def _answer_of(self, server: str, patience_s: float) -> bytes | None:
         began_s = now_s()
-        with contextlib.suppress(LinkError):
+        try:
             async with self._witnesses.network.dial(server) as channel:
+                assert self._send
                 await self._send(channel, patience_s)
                 answer = await channel.receive(Repeated)
-            self._witnesses.took_s[self._work] = now_s() - began_s
-            return answer.digest
-        self._witnesses.rest(server, now_s() - began_s)
-        return None
+        except BaseException as error:
+            free_buffers(error)
+            if not isinstance(error, LinkError):
+                raise
+            self._witnesses.rest(server, now_s() - began_s)
+            return None
+        self._witnesses.took_s[self._work] = now_s() - began_s
+        return answer.digest

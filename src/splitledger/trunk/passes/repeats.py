@@ -99,11 +99,13 @@ class Repeats:
                 await self._check_what_there_is(check, isinstance(error, NonFinitePassError))
             raise
         finally:
-            check.activations = None
-            await stop(*filter(None, [check.settling]))
-            if check.poll:
-                self._under_way.discard(check.poll)
-                await check.poll.aclose()
+            try:
+                await stop(*filter(None, [check.settling]))
+                if check.poll:
+                    self._under_way.discard(check.poll)
+                    await check.poll.aclose()
+            finally:  # they refer to the check in turn, so its rooms would await a collection
+                check.activations = check.poll = check.settling = None
 
     def note_non_finite(self, hospital: str) -> None:
         self._alerts[hospital] = _ALERT_STEPS
