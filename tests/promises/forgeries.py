@@ -400,3 +400,9 @@ def a_process_leaks_files(record, job):
 def a_process_leaks_memory(record, job):
     early, late = weighed_twice(record)
     late[2] = 1.1 * early[2] + 9
+
+
+@breaks("M12")
+def a_pool_keeps_growing(record, job):
+    most = max(weighed[1] for weighed in record["levels"][0].values())
+    weighed_twice(record)[1][1] = 2 * most + 9

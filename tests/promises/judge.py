@@ -22,8 +22,7 @@ ADDED_S = 2.0  # to the longest gap of the calm before, for L20 and Q16
 KEPT_SPEED, KEPT_FROM_S = 0.8, 5.0  # for L18
 WRONG_STEPS = 100  # for W1
 MORE_FILES, LEVEL_SHARE, MORE_MIB = 8, 1.1, 8.0  # for M12
-# Two for each of 80 passes or copies at once, of 42 workers, and of 20 versions of the trunk.
-MOST_POOLED = 2 * (80 + 42 + 20)
+POOL_TIMES = 2  # as a server also takes the steps of another that has failed
 TIMED = {*GAPS_S, "C4", "C6", "C7", "L3", "L5", "L18", "L19", "L20"}  # each asks only how soon
 LOSSES = ("wipe", "rollback", "damage", "rewind", "stranded", "scratch", "destroy")
 SMALL = {
@@ -932,7 +931,10 @@ def levels(record):
             (files, _, mib), (now_files, pooled, now_mib) = early[process], late[process]
             said = f"{process} went from {files} to {now_files} open files"
             yield "M12", now_files <= files + MORE_FILES, said
-            yield "M12", pooled <= MOST_POOLED, f"{process} has pooled {pooled} files"
+            node = process.split()[0]  # whose workers map its pool only bit by bit
+            pool = max(weighed[1] for each, weighed in early.items() if each.split()[0] == node)
+            said = f"{process} has pooled {pooled} files, where its node had {pool}"
+            yield "M12", pooled <= POOL_TIMES * pool + MORE_FILES, said
             is_level = now_mib <= LEVEL_SHARE * mib + MORE_MIB
             yield "M12", is_level, f"{process} went from {mib:.0f} to {now_mib:.0f} MiB"
         roles = {process.split()[0].partition("-")[0] for process in early.keys() & late.keys()}
