@@ -228,6 +228,19 @@ def test_grants_are_as_far_apart_as_an_upload_takes_at_the_server() -> None:
     assert server.starts("abcd", step_s=0.003, for_s=6).total() == pytest.approx(150, abs=1)
 
 
+@pytest.mark.parametrize(("sites", "due_s"), [("ab", 1.5), ("ba", 0.5)])
+def test_grants_allow_for_how_soon_each_site_begins_to_send(sites: str, due_s: float) -> None:
+    server = Server()
+    server.now = server.now._replace(upload_s=1.0)
+    for _ in range(30):
+        earlier = Claim(SITES["a"], 0, lambda: 0.0, turns_s={"opening": (0, 0.5)})
+        server.timetable.note_end(earlier, is_whole=True, now_s=-10)
+    server.ask(sites[0])
+    server.grant(0)
+    server.ask(sites[1])
+    assert [server.grant(due_s + by_s) for by_s in (-0.01, 0.01)] == [sites[0], sites]
+
+
 def test_a_larger_sites_download_passes_a_smaller_ones_only_for_a_while() -> None:
     server = Server()
     server.has_left(b=100)

@@ -11,9 +11,10 @@ its own timetable, from its copy of the log and the coordinator's last `Plan` (`
 2. **In proportion to work left.** Each site has a *spacing* between its starts, inversely as its
    steps left, and the site that has waited the most spacings goes first. It waits out its spacing
    even if the server is idle, or it would finish early, with a bottom that fits an old trunk.
-3. **One upload at a time.** Grants are as far apart as an upload takes on the server's link, and a
-   site's own grants as far apart as it takes on that site's link. Downloads go in the order of
-   their grants, but that of a site with more left may pass another's.
+3. **One upload at a time.** A grant leaves so that its upload arrives as the server's link comes
+   free. A site's own grants are as far apart as an upload takes on that site's link, unless that
+   is idle. Downloads go in the order of their grants, but that of a site with more left may pass
+   another's.
 4. **Slow sites make way.** A pass's *lag* is the time for which the server waits for its hospital.
    A site is *slow* if it lags far longer than the quickest site that is here. The slow sites have
    half of the memory. Beyond that, a pass that lags so loses its room if a quick site needs it.
@@ -53,6 +54,7 @@ LIGHT_BURDEN = 0.25  # of its credits: the most that it gives up if passes are l
 FEWEST_RUNNING = 8  # that a job allows, however little staleness it bears
 MOST_TURNS = 8  # that one pass counts as, however long it lags
 CUT_SHORT_TIMES = 4  # the longest lag is what a pass that is cut short is thought to need
+_MOST_AHEAD = 2  # uploads: no grant leaves earlier than so long before the link is free
 _MOST_DOUBLINGS = 5
 _MANY_SITES = 4  # while so many turn late together, all is done to find the quick ones
 _LEAST_S = 0.05  # shorter lags differ only by chance
@@ -114,6 +116,7 @@ class _Site:
     paced_s: float = -math.inf  # from when its next spacing counts
     ended_s: float = -math.inf
     waited_s: float = -math.inf  # when it was last seen waiting
+    opening_s: float = 0.0  # from a grant until its activations are announced, of late
     cuts: int = 0  # how many of its passes in a row were cut short
     cut_after_s: float = 0.0  # the last time that it overstayed
 
@@ -153,6 +156,9 @@ class Timetable:
         budget.grant_workspaces(is_late, self._may_work)
         while due := self._due(now, now_s):
             claim = next((each for each in due if self._may_hold(each, now_s)), None)
+            if claim and self._is_before(self._link_free_s - self._opening_s(claim, now), now_s):
+                due, self._held_by = [], {}
+                break
             if not (claim and budget.grant_room(claim, is_late)):
                 break
             if self._is_slow(claim) and not self._fit_their_half(self._held_by_the_slow()):
@@ -176,12 +182,22 @@ class Timetable:
             site.paced_s = min(now_s, max(site.paced_s + spacing_s, now_s - spacing_s / 2))
             site.paced_s = now_s if site.lag_s is None else site.paced_s
         # A timer that fires a little late must not cost the link any time.
-        self._link_free_s = max(self._link_free_s, now_s - now.upload_s / 4) + now.upload_s
+        arrives_s = now_s + self._opening_s(claim, now)
+        is_idle = arrives_s > self._link_free_s + now.upload_s / 4
+        self._link_free_s = (arrives_s if is_idle else self._link_free_s) + now.upload_s
+
+    def _opening_s(self, claim: Claim, now: Situation) -> float:
+        """Returns how long after its grant an upload is expected to begin arriving."""
+        return min(self._sites[claim.hospital].opening_s, _MOST_AHEAD * now.upload_s)
 
     def note_end(self, claim: Claim, is_whole: bool, now_s: float) -> float:
         """Returns how long the pass has lagged, or is thought to have needed."""
         site, lag_s = self._sites[claim.hospital], claim.lag_s(now_s)
         site.ended_s = now_s
+        if opening := claim.turns_s.get("opening"):
+            site.opening_s += (
+                min(opening[1] - opening[0], timing().reclaim_s) - site.opening_s
+            ) / 4
         if is_whole:
             site.lag_s, site.worst_s, site.cuts = lag_s, max(lag_s, site.worst_s / 2), 0
             site.best_s = min(lag_s, 1.25 * max(_LEAST_S, site.best_s))
@@ -206,7 +222,7 @@ class Timetable:
             # A site may have been heard since `_find_the_slow`. It then waits for the next look.
             if claim.hospital in self._lags_s and not claim.is_silent:
                 firsts.setdefault((claim.hospital, claim.is_step), claim)
-        if not firsts or self._is_before(self._link_free_s, now_s):
+        if not firsts or self._is_before(self._link_free_s - _MOST_AHEAD * now.upload_s, now_s):
             return []
         steps = [claim for claim in self._budget.held + self.voting if claim.is_step]
         credits, most = self._credits(now)
