@@ -11,8 +11,8 @@ every small message wait behind. So pieces are *paced*, and the pace follows wha
 - After a rest it *probes* with a gain: as much as would build only a short queue before that was
   noticed. While the rate keeps up, the gain doubles. Each probe that fails halves the next one,
   and doubles the rest before it. So a speed that was found in another sender's queue does not last.
-  Jitter or lateness hides a small gain. Unless a queue has lately overflowed, the gain then doubles
-  anyway, until the path is full or the gain is at its most.
+  Jitter or lateness hides a small gain. The gain then doubles anyway, until the path is full or the
+  gain is at its most.
 - The speed falls only if the path stays full in rests, and only to the best rates of those. So it
   cannot sink below what really arrives. If the rate then falls along with the pace, and nothing is
   lost, the path was not to blame. The speed then returns, and only losses lower it for a while.
@@ -87,8 +87,7 @@ class Speed:
         self._rates = collections.deque[float](maxlen=_LATELY)
         self._rested = collections.deque[_Round](maxlen=_LATELY)
         self._jitter_s = self._rested_at_bytes_s = 0.0
-        self._overflowed_in = -math.inf  # a round
-        self._late_s = self._busy_s = self._lost_bytes = 0.0  # since the last round
+        self._late_s = self._busy_s = 0.0  # since the last round
         self._late_shares = collections.deque([0.0], maxlen=_LATELY)
         self._fell_from = 0.0, -math.inf  # a speed, and the round in which a queue alone lowered it
         self._rounds = self._doubts_until = 0  # that a queue is of its own making
@@ -120,7 +119,6 @@ class Speed:
         since_s, self._looked_s = self._looked_s, at_s
         was_arriving, self._was_arriving = self._was_arriving, look.arrived_bytes > 0
         self._late_s += look.late_s  # which shows a round trip later, and so is of no one round
-        self._lost_bytes += look.lost_bytes  # also at a payload's end, where most queues overflow
         self._busy_s += at_s - since_s if was_arriving else look.late_s
         last, self._last = self._last, None
         if last and look.arrived_bytes:
@@ -152,16 +150,13 @@ class Speed:
         full_s = max(spare_s if is_thin else QUEUE_S, _JITTERS * self._jitter_s)
         has_queue = min(look.queue_s for look in looks[len(looks) // 2 :]) > full_s
         is_full = (is_lossy or has_queue) and statistics.median(limits) > 0
-        if has_overflowed := self._lost_bytes > _BURST_SHARE / 2 * arrived_bytes:
-            self._overflowed_in = self._rounds
-        self._lost_bytes = 0
         was_bold = self.pace_bytes_s > _TELLING_GAIN * self.bytes_s
         unnoticed_s = min(looks[-1].round_trip_s + sum(spans_s), _BURST_BYTES / best_bytes_s)
         self._follow(_Round(bytes_s, is_full, is_lossy), is_thin, unnoticed_s)
         if is_full:
             self.full_s = at_s
         queue_s = max(look.queue_s for look in looks)
-        self._note_queue(queue_s, has_overflowed and not was_bold)
+        self._note_queue(queue_s, lost_share > _BURST_SHARE / 2 and not was_bold)
         is_costly = is_full and queue_s < QUEUE_S and are_windows_large
         change = _MARGIN_STEP * (-1 if is_costly and lost_share > _BURST_SHARE else 1 / _MENDS)
         self.margin = min(max(self.margin + change, _LEAST_MARGIN), 1.0)
@@ -178,7 +173,6 @@ class Speed:
             self.bytes_s, has_kept_up = max(self.bytes_s, ended.bytes_s, likely_bytes_s), False
         is_noisy = _JITTERS * self._jitter_s > QUEUE_S or self._punctual < _NEARLY
         is_noisy &= self.catch_up_s > LEAST_CATCH_UP_S and self.full_s > -math.inf
-        is_noisy &= self._rounds > self._overflowed_in + _DOUBTING
         if self._resting:
             self._rest(ended)
         elif has_kept_up:
