@@ -55,24 +55,31 @@ def _is_a_witness() -> bool:
 
 
 class Overflows:
-    """Makes a few computations non-finite, but never one that has been finite before."""
+    """Makes a few computations non-finite, but never one that has been finite before.
+
+    Real arithmetic is reproducible, so a witness fares as the pass that it repeats does, also if
+    it goes backward first. Only the next try of that pass may be finite.
+    """
 
     def __init__(self, world: World | None = None, count: int = 0) -> None:
         self._world = world
         self._left = count
         self._finite: set[bytes] = set()
-        self._overflowed: set[bytes] = set()
+        self._overflowed: dict[bytes, bytes] = {}  # the last try's result, by its forward result
 
-    def check(self, result: bytes) -> bytes:
-        if result in self._overflowed and _is_a_witness():  # or a sound server would be outvoted
-            raise NonFiniteError
+    def check(self, result: bytes, forward: bytes = b"") -> bytes:
+        """In the trunk, `forward` is the result of that pass's way forward."""
+        if forward in self._overflowed:
+            if not _is_a_witness():
+                del self._overflowed[forward]
+            elif self._overflowed[forward] == result:
+                raise NonFiniteError
         if self._world and self._left and result not in self._finite:
-            if self._world.chance.random() < 0.02:
+            if self._world.chance.random() < 0.02 and not _is_a_witness():
                 self._left -= 1
-                self._overflowed.add(result)
+                self._overflowed |= {forward: result} if forward else {}
                 raise NonFiniteError
             self._finite.add(result)
-        self._overflowed.discard(result)
         return result
 
 
@@ -184,12 +191,12 @@ class TrunkHashPass:
         self._overflows = overflows
         self._so_far = mix(served, _value(activations))
         if _value(activations).startswith(ACTIVATIONS):
-            overflows.check(self._so_far)
+            overflows.check(self._so_far, self._so_far)
         features = self._spoilt(self._so_far, "features")
         self.features = _tensor(b"FEAT", CUT.feature_bytes, self._studies, features)
 
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
-        gradient = self._overflows.check(mix(self._so_far, _value(feature_gradient)))
+        gradient = self._overflows.check(mix(self._so_far, _value(feature_gradient)), self._so_far)
         back = self._spoilt(gradient, "activations' gradient")
         tensor = _tensor(b"BACK", CUT.activation_bytes, self._studies, back)
         return memoryview(tensor), self._spoilt(gradient, "trunk's gradient")
