@@ -144,7 +144,9 @@ class Server:
         self._tasks[label] = process.create_task(watched())
 
     def _ledger(self, generation: int) -> EtcdLedger:
-        ledger = EtcdLedger([f"{name}:1" for name in MEMBERS], None, generation)
+        ledger = EtcdLedger(
+            [f"{name}:1" for name in MEMBERS], None, generation, reads_in_batches=True
+        )
         ledger._session = self._story.log
         return ledger
 
