@@ -79,6 +79,7 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [Passes](passes.md) | compiled norms in PyTorch's order of sums, and a profile advised by timing the job's own trunk | a variance in one sweep; advice from the instructions alone |
 | [The control plane](control-plane.md) | rations that gather only under load | uvloop; a coordinator that passes the log on |
 | [Pacing commits](pacing-commits.md) | every 4 ms while cores are idle, and by the steps' length once they are full | a constant time; asking the scheduler |
+| [From the vote to the news](vote-to-news.md) | `serve` reads a fast log in batches, and the servers spread evenly over the members | a coordinator that seals; writing at the leader; short slices for event loops |
 | [Idle nodes](idle-nodes.md) | between jobs, all loops wake on one slow tick | longer periods everywhere; quiet long polls |
 | [The event loops](event-loops.md) | asyncio's loop with less bookkeeping | uvloop; dozing; huge pages |
 | [The ends of a job](ends-of-a-job.md) | final scores make way for settling; hospitals start as forks | holding the first step; one backward pass for a fit |
