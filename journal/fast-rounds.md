@@ -56,7 +56,7 @@ server. Owners are checked too: a server in another zone makes each slice again,
 | seconds from one round to the next, with a share of the checkpoints | 0.66 | 0.56 | about 0.4 |
 | the rate that this chain allows | 71 | 84 | about 115 |
 
-**So the product is projected at 77 steps a second, and misses the target of 85.** The busiest link is the coordinator's, on the way out: 2.8 W for the sum's
+**So the product was projected at 77 steps a second, where the target is 85.** [A simulation of the real code](#the-real-code-on-sixteen-simulated-servers) has since replaced that figure. The busiest link is the coordinator's, on the way out: 2.8 W for the sum's
 replicas, 2 W for the version and 0.5 W for checkpoints. The figure assumes that the coordinator runs a full share of the steps. With
 `training.round_steps = 32`, both bounds would pass 85. We have not measured what such rounds cost in accuracy.
 
@@ -136,9 +136,66 @@ additions stays too, so the log and stored jobs are as they were. The owners' th
   the commit before failed the first scene with five seeds of ten. Both scenes pass with two mends (e7760593). Other seeds still failed:
   see [the bug](bugs/servers-on-thin-links-came-and-went.md).
 
+## The real code on sixteen simulated servers
+
+`python -m tests.simulation.large_rounds` runs the servers' own code, with groups, checks and checkpoints, at ResNet-50's sizes. Links carry 10 Gbit/s, and disks 2 GB/s. Transfers
+share them equally. Each figure covers 16 rounds, and so one checkpoint. **It is a projection:** no packet is lost, and rounds never wait for a core. Its times were
+measured on the shared Zen 5, for one W: 0.017 s to hash, 0.008 s to add, 0.1 s for fresh pages, and 0.38 s for the longest matrix. The 0.04 s to read one is a guess.
+
+**The table above was wrong in two ways.**
+
+- It left out the sum. That takes longer than the optimiser's step, and longest at the *checkers*, whose links also take in their teams' replicas. With rounds of at most 47 steps
+  the old code makes **41 steps a second, and not 77.**
+- No job that could reach 85 has such rounds. For 16 servers of 64 cores, `operations/sizing.py` chooses rounds of 64 to 127 steps.
+
+We made two changes (6405b6af). With seven or more servers, an applier takes in up to six subtotals together, and not two, which costs up to 4 W more of the memory budget. And it
+gets the sum's pages while the adders work. These runs have passes of 0.65 s and `--in-flight 30`, so that neither passes nor hospitals bind. Where there are three figures, they are three seeds.
+
+| rounds of 64 to 127 steps | steps a second | s for a sum | s from there to the log | median staleness |
+|---|---|---|---|---|
+| before | 93.7, 90.5, 92.6 | 0.97, 1.04, 0.96 | 0.62, 0.67, 0.63 | 422, 417, 417 |
+| pages early | 92.8 | 0.90 | 0.64 | 416 |
+| subtotals together | 94.2 | 0.74 | 0.59 | 412 |
+| **both** | **95.3, 96.9, 93.1** | 0.65, 0.66, 0.65 | 0.60, 0.61, 0.57 | 403, 409, 401 |
+| both, with the 15 in flight that are chosen | 86.4 | 0.61 | 0.58 | 369 |
+
+**So storage and rounds are projected to carry 95 steps a second, and the old code already passed 85.** The changes take a third off the sum, but add only 3% to the steps. With
+`--round-steps 24 --pass-s 0.3` they add a fifth, from 41 to 49.
+
+**What binds is the bound on staleness,** which is 384 steps. On average 170 saved steps waited for a round, 125 voted ones for their groups, and 91 were running. The busiest link, into a
+checker, was 72% full.
+
+With passes of 1.3 s, which is what 8 threads give, the passes allow 98 steps a second, and the run made 73. But it covers only the job's first 2%, in which the small hospitals were twice as far as the
+large ones and were being held back. So it does not say what a whole epoch makes.
+
+| Tried, and not kept | Result |
+|---|---|
+| A sum begins as soon as it has the fewest steps, also while the round before is applied | 87 steps a second against 94. Smaller rounds filled the checkers' links to 83%. |
+| Threads for Muon's products with a side of 1,024 or more | The same bits, but the longest matrix took 0.8 to 1.1 s with three threads, against 0.38 s with one. The host was withholding these cores, and each product's threads wait for each other. Quiet cores were not tried. |
+
+Our first runs had stalls of 6 s, which we took for checkpoints. The simulator's trunk spoils one state in thirty on purpose. A checkpoint adds about 1 s.
+
+## Real networks at 224 pixels, on three cores
+
+`python -m benchmarks.networks` ran once for each network, with three servers and batches of 32, on three cores of the shared Zen 5. It timed only two rounds, which we had made small.
+The passes alone were timed minutes later, when the host was slower, which flatters the shares. Every step went alone, as steps were seconds apart.
+
+| | ResNet-50, `round_steps = 12` | ViT-B/16, `round_steps = 3` |
+|---|---|---|
+| studies a second: in rounds, and the passes alone | 10.7, 15.0 | 1.81, 3.32 |
+| **share** | **71%** | **55%** |
+| cores: passes, rounds, servers' other work | 1.90, 0.11, 0.43 | 1.44, 0.58, 0.43 |
+| cores: hospitals, ledger, launcher | 0.14, 0.28, 0.10 | 0.05, 0.31, 0.10 |
+| CPU s a pass: in the job, and alone | 5.7, 6.4 | 25.4, 28.9 |
+| share projected for 32 cores and rounds of 24 steps | 78% | 76% |
+
+About half a core is upkeep that does not grow with the steps. The projection takes that as fixed, spreads the rounds' work over 24 steps, and assumes no idle core. **So the 85% is
+not shown.** The largest loss is the servers' other work, at about 0.9 s a step for ResNet-50 and 5.5 s for the ViT. That is mostly the three copies of a lone gradient, which
+[groups](shared-sums.md) share once steps are frequent. The projection has no groups, and only a run on 32 cores can say what they gain.
+
 ## What is left
 
+- Subtotals could flow through the adders in a chain, chunk by chunk. An applier would then take in 1 W and not 6, with the same bits. Rounds of 47 steps cannot reach 85 a second without it.
 - Each applier could store its own sum and checkpoint, which would take 3.3 W off the coordinator's link. The history would then lie on three disks of sixteen, and
   repair would have to know that.
-- The longest matrix could have several threads, as the chains' bits do not depend on those.
 - Nothing has run on separate machines or limited links, the stand-in has not been timed on 32 cores, and a failover has been timed only in the simulator.
