@@ -6,6 +6,9 @@ as no replica, and stays where it is until it reads well, a good one replaces it
 
 A blob comes and goes in chunks, which take turns for memory (`_Turns`). So replicas hold no more
 than `chunks_bytes` at a server, however large they are and however many are on their way.
+
+Each chunk is synced before the next. Or hundreds of MB would gather in the page cache or in the
+disk's own, and the small syncs of the log and the ledger would wait for all of them.
 """
 
 import asyncio
@@ -35,7 +38,6 @@ from splitledger.protocol.ports import Fill, Take
 from splitledger.protocol.steps import DIGEST_BYTES, Blob
 from splitledger.storage.files import drop_from_cache, files_in, make_folder, sync_folder
 from splitledger.storage.stamps import Stamp, stamp_in, stamp_of
-from splitledger.storage.write_behind import write_behind
 from splitledger.threads import Threads
 
 log = logging.getLogger(__name__)
@@ -317,7 +319,7 @@ class BlobFiles:
             draft.file = file = draft.file or _new_draft(path)
             _append(file, memoryview(chunk), is_cached=blob.kind == "gradient")  # to be added up
             if not is_last:
-                write_behind(file.fileno())
+                os.fdatasync(file.fileno())
                 return
             os.fsync(file.fileno())
             file.close()

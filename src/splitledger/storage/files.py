@@ -19,7 +19,6 @@ from splitledger.errors import BadInputError
 from splitledger.protocol.chunks import chunks_of
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.steps import digest
-from splitledger.storage.write_behind import write_behind
 from splitledger.whole_files import files_in as files_in
 from splitledger.whole_files import make_folder as make_folder
 from splitledger.whole_files import sync_folder as sync_folder
@@ -41,8 +40,8 @@ def write_durably(
             if mode is not None:
                 os.fchmod(file.fileno(), mode)
             for chunk in chunks_of(len(data)):
-                if chunk.start:
-                    write_behind(file.fileno())
+                if chunk.start:  # so that no other file's sync waits for all of this one
+                    os.fdatasync(file.fileno())
                 file.write(memoryview(data)[chunk])
             file.flush()
             os.fsync(file.fileno())

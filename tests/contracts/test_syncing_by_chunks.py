@@ -1,7 +1,6 @@
 """A large file reaches the disk a chunk at a time."""
 
 import contextlib
-import ctypes
 import errno
 import os
 from pathlib import Path
@@ -11,7 +10,6 @@ import pytest
 
 from splitledger.protocol.chunks import CHUNK_BYTES
 from splitledger.protocol.steps import Blob, StepId, digest
-from splitledger.storage import write_behind
 from splitledger.storage.blobs import blob_folder
 from splitledger.storage.files import write_durably
 from tests.contracts.benches import RealBench, on_real
@@ -23,22 +21,18 @@ WHOLE_CHUNKS = [CHUNK_BYTES, 2 * CHUNK_BYTES, 3 * CHUNK_BYTES]
 
 @contextlib.contextmanager
 def sizes_written_out():
-    true, sizes = write_behind._sync_file_range, []
+    true, sizes = os.fdatasync, []
 
-    def noting(descriptor: int, *rest: int) -> int:
+    def noting(descriptor: int) -> None:
         sizes.append(os.fstat(descriptor).st_size)
-        return true(descriptor, *rest)
+        true(descriptor)
 
-    with mock.patch.object(write_behind, "_sync_file_range", noting):
+    with mock.patch.object(os, "fdatasync", noting):
         yield sizes
 
 
 def failing_with(code: int):
-    def fail(*_: int) -> int:
-        ctypes.set_errno(code)
-        return -1
-
-    return mock.patch.object(write_behind, "_sync_file_range", fail)
+    return mock.patch.object(os, "fdatasync", side_effect=OSError(code, os.strerror(code)))
 
 
 @on_real
@@ -64,10 +58,3 @@ async def test_an_error_that_no_sync_would_repeat_leaves_no_file(bench: RealBenc
         with pytest.raises(OSError, match="Input/output"):
             write_durably(blob_folder(bench.folder) / "part", DATA)
     assert not blobs.held() and not [*blob_folder(bench.folder).iterdir()]
-
-
-@on_real
-async def test_a_system_without_that_call_stores_blobs_all_the_same(bench: RealBench) -> None:
-    with failing_with(errno.ENOSYS):
-        await (blobs := bench.blobs()).write(GRADIENT, DATA)
-    assert await blobs.read(GRADIENT) == DATA
