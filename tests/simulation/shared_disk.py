@@ -3,10 +3,11 @@
     python -m tests.simulation.shared_disk 300 21 240   # MB/s, buffers at each server, seconds
 
 A simulated trunk has a few bytes, so the rates by which a server plans are scaled to match. Only
-blobs take the disk's time. The log and the ledger stay quick, and rounds cost no computing.
+blobs take the disk's time. Small syncs are slow only on request, and rounds are free.
 """
 
 import asyncio
+import random
 import sys
 from typing import NamedTuple
 from unittest import mock
@@ -37,7 +38,8 @@ class Outcome(NamedTuple):
     stalest: int
 
 
-def on_one_disk(mb_s: float, buffers: int, for_s: float, seed: int = 0) -> Outcome:
+def on_one_disk(mb_s: float, buffers: int, for_s: int, seed: int = 0, sync_s: float = 0) -> Outcome:
+    """`sync_s` is the median of every node's small syncs, which changes each second."""
     scale = TrunkHashes.served_bytes / GRADIENT_BYTES
     constants = {
         "protocol.groups.SMALL_BYTES": 0,
@@ -47,7 +49,7 @@ def on_one_disk(mb_s: float, buffers: int, for_s: float, seed: int = 0) -> Outco
         "trunk.replicas.placement._SLOW_BYTES": scale * placement._SLOW_BYTES,
     }
     shape = Shape(JOB, CREDITS, 0.0005, 0.01, 0.01, 0, 0, "trunk", constants, tuple("abc"), False)
-    world, free_s, chunks = World(seed), 0.0, 0
+    world, chance, free_s, chunks = World(seed), random.Random(seed), 0.0, 0
     write, limit_to = FakeBlobFiles.write, groups.Groups.limit_to
 
     async def in_turn(files, draft, chunk, is_last) -> None:
@@ -74,7 +76,13 @@ def on_one_disk(mb_s: float, buffers: int, for_s: float, seed: int = 0) -> Outco
         for machine in alliance.servers + alliance.hospitals:
             machine.start()
         try:
-            speed(alliance, for_s)
+            speed(alliance, 5)
+            for _ in range(for_s - 5):
+                usual_s = sync_s * min(6, chance.lognormvariate(0, 0.7))
+                for node in *alliance.members, *alliance.servers, *alliance.hospitals:
+                    own_s = 0.002 if node in alliance.members else shape.sync_s
+                    node.disk.slowness = max(1, usual_s / own_s * chance.uniform(0.5, 1.5))
+                speed(alliance, 1)
         finally:
             alliance.end()
     steps = alliance.oracle.replay.steps

@@ -94,6 +94,8 @@ from splitledger.trunk.share import Closing
 
 log = logging.getLogger(__name__)
 
+_PATIENT_GROUPS = 3  # as long as so many may grow, a server that is out of touch keeps its steps
+
 
 class TrunkServer(Keeper):
     def __init__(
@@ -176,6 +178,8 @@ class TrunkServer(Keeper):
             self._tasks,
             repeats=repeats,
         )
+        if usual_members(job, weights_bytes) > 1:
+            attachment.patience_s = _PATIENT_GROUPS * self._groups.growing_s
         self.share_with(open_jobs=1)
         self._admission = admission = Admission(
             self._budget,

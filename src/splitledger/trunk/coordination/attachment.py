@@ -47,6 +47,10 @@ class Attachment:
 
     def __post_init__(self) -> None:
         self._election = 0
+        # For so long its steps outlast a loss of touch. Large sums that fill a disk can hold the
+        # ledger up for seconds, and to compute and store them again would only fill it further.
+        self.patience_s = 0.0
+        self._followed_s = -math.inf  # at the last heartbeat that found it in touch
         self._echo = 0  # the number of the last heartbeat
         self._link: object | None = None  # stands for the present conversation
         self._in_touch_until_s = self._led_s = -math.inf
@@ -76,6 +80,10 @@ class Attachment:
     @property
     def can_finish_steps(self) -> bool:
         """A step needs no write of this server's log, so a slow disk only holds new steps back."""
+        return self._is_following or now_s() < self._followed_s + self.patience_s
+
+    @property
+    def _is_following(self) -> bool:
         return self._reader.is_following and self._is_in_step
 
     @property
@@ -162,6 +170,8 @@ class Attachment:
                 self._peers.note(coordinator, message)
             self._attendance.learn(message.absences)
             self._advise_the_ledger(message.position, message.stragglers.causes)
+        if self.patience_s and self._is_following:
+            self._followed_s = now_s()
 
     def _compare_logs(self, coordinator: str, heartbeat: Heartbeat) -> None:
         """This is where the servers of an open job notice that their logs differ."""

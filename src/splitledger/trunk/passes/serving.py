@@ -111,7 +111,9 @@ class Passes:
         if submission.step.id.hospital != hospital or not state.is_from(hospital, submission):
             raise DeclinedError("forbidden")
         _require_ready(self._attachment.can_finish_steps)
-        await self._require_read(lambda: state.position >= submission.position)
+        await self._require_read(
+            lambda: state.position >= submission.position, self._attachment.patience_s
+        )
 
     async def _until_its_turn(
         self, channel: Channel, ask: Ask, memory: contextlib.AsyncExitStack
@@ -224,9 +226,9 @@ class Passes:
         _require_ready(self._attachment.is_in_touch)
         await self._require_read(has_read_enough)
 
-    async def _require_read(self, has_read_enough: Callable[[], bool]) -> None:
+    async def _require_read(self, has_read_enough: Callable[[], bool], more_s: float = 0) -> None:
         """The hospital may have heard from a server that has read more of the log than this one."""
-        _require_ready(await self._log.until(has_read_enough, ANSWER_S))
+        _require_ready(await self._log.until(has_read_enough, ANSWER_S + more_s))
 
 
 def _require_ready(is_ready: bool) -> None:
