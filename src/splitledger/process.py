@@ -28,7 +28,7 @@ from splitledger.storage.records import (
     set_aside,
     set_aside_if_unreadable,
 )
-from splitledger.threads import Threads
+from splitledger.threads import Threads, never_preempt
 
 log = logging.getLogger(__name__)
 
@@ -45,7 +45,7 @@ given_up = contextvars.ContextVar[threading.Event | None]("given_up", default=No
 
 class ThreadWorkers:
     def __init__(self, threads: int, name: str, niceness: int = 0) -> None:
-        self._threads = Threads(threads, name, lambda: _yield_by(niceness), niceness > 0)
+        self._threads = Threads(threads, name, lambda: yield_by(niceness))
 
     async def run(self, function: Callable[[*Args], R], *args: *Args) -> R:
         def call() -> R:
@@ -61,8 +61,10 @@ class ThreadWorkers:
         return lambda work: loop.call_soon_threadsafe(lambda: self._threads.start(work))
 
 
-def _yield_by(niceness: int) -> None:
+def yield_by(niceness: int) -> None:
     """Lowers the calling thread's priority, if the system allows that."""
+    if niceness:
+        never_preempt()
     thread = threading.get_native_id()
     with contextlib.suppress(OSError):
         os.setpriority(os.PRIO_PROCESS, thread, os.getpriority(os.PRIO_PROCESS, thread) + niceness)

@@ -17,8 +17,6 @@ import weakref
 from collections.abc import Callable
 from typing import Any, TypeVar, TypeVarTuple
 
-from splitledger import placing
-
 R = TypeVar("R")
 Args = TypeVarTuple("Args")
 
@@ -66,15 +64,14 @@ def _settle(outcome: list[_Outcome]) -> None:
         future.set_exception(error)
 
 
-class _Inbox(queue.SimpleQueue[_Work | None]):
-    heavy_thread = 0  # the number of its thread, if that is to be placed
+_Inbox = queue.SimpleQueue[_Work | None]
 
 
 class _Crew:
     """The threads of a `Threads`. They do not refer to that, so they can end when it is dropped."""
 
-    def __init__(self, most: int, name: str, prepare: Callable[[], None], is_heavy: bool) -> None:
-        self._most, self._name, self._prepare, self._is_heavy = most, name, prepare, is_heavy
+    def __init__(self, most: int, name: str, prepare: Callable[[], None]) -> None:
+        self._most, self._name, self._prepare = most, name, prepare
         self._lock = threading.RLock()  # as the collector may call `dismiss` at any moment
         self._threads: list[threading.Thread] = []
         self._idle: list[_Inbox] = []
@@ -86,9 +83,7 @@ class _Crew:
             if self._is_dismissed:
                 raise RuntimeError(f"the threads for {self._name} have been closed")
             if self._idle:
-                if (inbox := self._idle.pop()).heavy_thread:
-                    placing.place(inbox.heavy_thread)
-                inbox.put(work)
+                self._idle.pop().put(work)
             elif len(self._threads) < self._most:
                 inbox, name = _Inbox(), f"{self._name}_{len(self._threads)}"
                 thread = threading.Thread(None, self._serve, name, [inbox], daemon=True)
@@ -112,9 +107,6 @@ class _Crew:
 
     def _serve(self, inbox: _Inbox) -> None:
         self._prepare()
-        if self._is_heavy:
-            never_preempt()
-            inbox.heavy_thread = threading.get_native_id()
         while work := inbox.get():
             outcome, loop = [work.do()], work.future.get_loop()
             work.has_ended = True
@@ -131,8 +123,6 @@ class _Crew:
             elif self._is_dismissed:
                 inbox.put(None)
             else:
-                if inbox.heavy_thread:
-                    placing.vacate(inbox.heavy_thread)
                 self._idle.append(inbox)
 
 
@@ -149,18 +139,9 @@ def _finish_all_work() -> None:
 class Threads:
     """Has up to `most` threads, which are started as they are needed and take work in order."""
 
-    def __init__(
-        self,
-        most: int,
-        name: str,
-        prepare: Callable[[], None] = lambda: None,
-        is_heavy: bool = False,
-    ) -> None:
-        """Each thread first calls `prepare`, which must not raise.
-
-        Work that `is_heavy` keeps a core busy for milliseconds, and may wait for its turn on one.
-        """
-        self._crew = _Crew(most, name, prepare, is_heavy)
+    def __init__(self, most: int, name: str, prepare: Callable[[], None] = lambda: None) -> None:
+        """Each thread first calls `prepare`, which must not raise."""
+        self._crew = _Crew(most, name, prepare)
         _crews.add(self._crew)
         weakref.finalize(self, self._crew.dismiss)
 

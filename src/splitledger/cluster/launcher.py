@@ -14,13 +14,12 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Itera
 from pathlib import Path
 from typing import Any, NoReturn, TypeVar
 
-from splitledger import placing
 from splitledger.clock import held_steady, time_of_day_s
 from splitledger.cluster.drill import Drill
 from splitledger.cluster.forking import Ancestor
 from splitledger.cluster.links import Links
 from splitledger.cluster.logbook import EVERY_NODE, SAVED_EVERY_S, Logbook, Stretch
-from splitledger.cluster.machine import allow_many_sockets, cores_for, needs_placing
+from splitledger.cluster.machine import allow_many_sockets, cores_for
 from splitledger.cluster.new_nodes import grown, set_up
 from splitledger.cluster.preparation import prepared, write_node_files
 from splitledger.cluster.processes import Command, NodeProcess, node_command, variables_of
@@ -130,12 +129,8 @@ def _set_up(
         is_over = logbook.is_over and not has_lost_a_model(folder)
         if is_starting or not is_over:
             write_node_files(job, logbook.run, folder, links)
-        with (
-            contextlib.closing(Operator(folder.node(OPERATOR))) as operator,
-            placing.new_table() as table,
-        ):
-            variables = table if needs_placing(job) else None
-            yield Cluster(job, folder, logbook, links, operator, command, is_over, variables)
+        with contextlib.closing(Operator(folder.node(OPERATOR))) as operator:
+            yield Cluster(job, folder, logbook, links, operator, command, is_over)
 
 
 class Cluster:
@@ -150,9 +145,7 @@ class Cluster:
         operator: Operator,
         command: Command,
         is_over: bool = False,
-        variables: dict[str, str] | None = None,  # for the nodes' environments
     ) -> None:
-        self._variables = variables or {}
         self.job, self.folder, self.logbook, self.operator = job, folder, logbook, operator
         self.changed = changed = Signal()
         self._links, self._command = links, command
@@ -212,7 +205,7 @@ class Cluster:
             room.keep_watching(self.folder.root),
         ]
         try:
-            variables, ancestor = variables_of(self.logbook) | self._variables, self._ancestor
+            variables, ancestor = variables_of(self.logbook), self._ancestor
             forking = ancestor and ancestor.running(self.folder.root, variables)
             async with forking or contextlib.nullcontext(), asyncio.TaskGroup() as group:
                 tasks = [group.create_task(each) for each in work]
@@ -293,8 +286,7 @@ class Cluster:
     def _node(self, name: str) -> NodeProcess:
         cores, command = cores_for(name, self.job), self._command
         ancestor = self._ancestor if name in self.job.hospitals else None
-        given = command, self.changed, cores, ancestor, self._variables
-        return NodeProcess(name, self.folder, self.logbook, *given)
+        return NodeProcess(name, self.folder, self.logbook, command, self.changed, cores, ancestor)
 
     async def _stop_if_beyond_repair(self) -> None:
         """A node would wait for `splitledger recover`, but whoever called us may be a script."""

@@ -40,7 +40,8 @@ def cores_for(name: str, job: Job) -> set[int]:
     Left to itself, Linux stacks threads that wake each other, and a sixth of the cores stand idle.
     """
     cores = sorted(os.sched_getaffinity(0))
-    is_crowded = _is_crowded(job, len(cores))
+    fewest = min(len(job.servers), len(job.hospitals))
+    is_crowded = len(job.nodes) > len(cores) and fewest * _NODE_CORES >= 2 * len(cores)
     if is_crowded and name in job.servers:
         first = job.servers.index(name) * len(cores) // len(job.servers)
     elif is_crowded and name in job.hospitals:  # neighbours in the list are often of a size
@@ -48,18 +49,6 @@ def cores_for(name: str, job: Job) -> set[int]:
     else:
         return set(cores)
     return {cores[(first + step) % len(cores)] for step in range(_NODE_CORES)}
-
-
-def needs_placing(job: Job) -> bool:
-    """Whether its nodes are to share a table of cores. A long pass needs none, or several cores."""
-    cores, is_brief = len(os.sched_getaffinity(0)), not job.has_long_passes
-    is_large = cores > 2 * _NODE_CORES
-    return is_large and is_brief and job.numerics.threads_a_pass == 1 and _is_crowded(job, cores)
-
-
-def _is_crowded(job: Job, cores: int) -> bool:
-    fewest = min(len(job.servers), len(job.hospitals))
-    return len(job.nodes) > cores and fewest * _NODE_CORES >= 2 * cores
 
 
 def allow_many_sockets() -> None:

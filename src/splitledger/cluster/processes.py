@@ -11,7 +11,7 @@ import contextlib
 import os
 import signal
 from collections.abc import AsyncIterator, Callable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 
 import psutil
@@ -51,7 +51,6 @@ class NodeProcess:
     _changed: Signal
     _cores: set[int]
     _ancestor: Ancestor | None = None  # of its first process
-    _variables: dict[str, str] = field(default_factory=dict)  # beside those of `variables_of`
 
     def __post_init__(self) -> None:
         self.usage = self._logbook.usage.setdefault(self.name, Usage())
@@ -188,9 +187,8 @@ class NodeProcess:
                 else:
                     options = {"stdout": output, "stderr": output, "process_group": 0}
                     command = self._command(self.name, node_file)
-                    variables = variables_of(self._logbook) | self._variables
                     process = await stack.enter_async_context(
-                        started(command, notes, variables, **options)
+                        started(command, notes, variables_of(self._logbook), **options)
                     )
                     pid = process.pid
             stack.callback(self.measure, is_thorough=True)

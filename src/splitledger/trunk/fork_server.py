@@ -24,13 +24,12 @@ from typing import TYPE_CHECKING, Any, NoReturn
 
 import msgspec
 
-from splitledger import placing
 from splitledger.allocator import give_back_freed_memory, keep_heap_small
 from splitledger.config.job import Job
 from splitledger.errors import BadInputError, FatalError, is_passing
 from splitledger.learning import numerics
 from splitledger.monitoring.logs import LogFormat, start_logging
-from splitledger.process import PASS_NICENESS, dying_with_us
+from splitledger.process import PASS_NICENESS, dying_with_us, yield_by
 from splitledger.protocol.entries import TRUNK, Begin
 from splitledger.protocol.models import (
     Buffer,
@@ -40,7 +39,6 @@ from splitledger.protocol.models import (
     RoundFacts,
     TrunkSizes,
 )
-from splitledger.threads import never_preempt
 from splitledger.trunk import shared_memory
 from splitledger.trunk.calls import Call, Wait, blocking
 
@@ -246,9 +244,7 @@ class _Computer:
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         with contextlib.suppress(OSError):
             Path("/proc/self/comm").write_text(work)  # for `top`
-        if work == "passes":
-            os.nice(PASS_NICENESS)
-            never_preempt()
+        yield_by(PASS_NICENESS if work == "passes" else 0)
         numerics.share_passes(self._job.numerics.threads_a_pass)
         while True:
             self._answer()
@@ -259,9 +255,7 @@ class _Computer:
         if order.verb == "arrived":
             return self._go_ahead(order, *blobs)
         try:
-            with placing.vacating():
-                answer = self._obey(order, *blobs)
-            send(self._socket, *answer)
+            send(self._socket, *self._obey(order, *blobs))
         except (ModelError, NonFiniteError, BadInputError) as error:
             _tell(self._socket, error)
 

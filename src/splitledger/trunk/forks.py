@@ -37,7 +37,6 @@ from typing import NoReturn, cast
 import numpy as np
 from msgspec.structs import replace
 
-from splitledger import placing
 from splitledger.config.job import Job
 from splitledger.config.numerics import PORTABLE
 from splitledger.config.timing import LOOK_S
@@ -400,7 +399,6 @@ class _Fork:
             socket.send_fds(fork_server, [work.encode()], [theirs.fileno(), file.fileno()])
         self._socket.setblocking(False)
         self._pid, self._fork_server_pid = 0, fork_server_pid
-        self._is_for_passes = work == "passes"
         self.head_start: HeadStart | None = None  # that it has been given while idle
 
     def has_ended(self) -> bool:
@@ -441,8 +439,6 @@ class _Fork:
         self, order: Order, blobs: Sequence[Buffer], hear: _Hear, meanwhile: _Meanwhile
     ) -> Call[tuple[Answer, Buffer]]:
         self._pid = self._pid or (yield from receiving(self._socket, Forked))[0].pid
-        if self._is_for_passes:
-            placing.place(self._pid)
         yield from sending(self._socket, order, *blobs)
         if meanwhile:
             meanwhile()
