@@ -104,6 +104,7 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [Bundles](bundles.md) | one server writes many steps to the ledger at once | a write for each step |
 | [Rounds](rounds.md) | one server closes them, and they stretch | fixed rounds, closed in turn |
 | [Shared sums](shared-sums.md) | one stored sum for a group of voted steps, saved whole or not at all | factors fixed before the seal; groups for small trunks |
+| [Large trunks on a busy disk](slow-disks.md) | one group at a time, steps held back by the disk's speed, and a sync for each chunk | a count of chunks at the disk; writing behind |
 | [Faulty servers](faulty-servers.md) | one pass in 64 is repeated in another zone, and a third server decides; a rebuild goes past a wrong step | two witnesses for each sample; a copy of the weights beside the secret |
 | [Fast rounds](fast-rounds.md) | three servers each add up and apply every round, through adders of their own | an owner for each slice of the weights; one sum that all apply |
 | [Summers](summers.md) | gradients are added up where they lie | fetching them all to one server |

@@ -51,6 +51,8 @@ alone, and only a revoked hospital's is refused.
 
 ## When a step waits
 
+[Large trunks on a busy disk](slow-disks.md) has later changes to these rules, and later figures.
+
 A lone gradient is stored before the vote, behind the download and the hospital's backward pass. A group's sum can only
 be stored after the votes. So waiting costs a step one round of replicas, and must buy something.
 

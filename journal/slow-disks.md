@@ -1,101 +1,129 @@
 # Large trunks on a busy disk
 
-**The problem.** With a large trunk and cheap passes, healthy servers refused steps as `not-ready`: 63 in one run of ResNet-50, and most of
-ViT-B/16's. [We had guessed](shared-sums.md#why-steps-are-refused-as-not-ready) that each server's own log waited behind its gradients.
+**The problem.** With cheap passes, ViT-B/16 made 0.3 to 0.6 steps a second, and most of its steps were refused. Its gradient, W, has 340 MB.
 
-**The decision.** A large file goes to the disk a chunk at a time, and only as many chunks are there as the disk writes in 0.1 s
-(`storage/pacing.py`). A server whose log waits for its disk begins no step, but finishes those that it has. **That ends nearly all of these
-refusals, and gains no speed.** A busy disk still makes leases expire, for the reason under [What binds now](#what-binds-now).
+**The decision.** A server stores one group at a time, and begins only as many steps as its next sums can take (`trunk/passes/gathering.py`). A site keeps
+its home while its steps wait. A large file is synced a chunk at a time, and a large trunk's steps outlast some seconds without the ledger.
 
-## Where the time went
+**What is shown.** On 32 cores, the first half of this (5becdf09) made 2.0 to 2.8 steps a second. No lease expired, but two fifths of the steps were still refused as `not-ready`.
+The two changes that answer that (748f018c, 9f413eca) **have not run on 32 cores.** Nor has anything here run in turn with 0.4.0.
 
-`python -m benchmarks.networks vit-b16 --side 32 --batch 4 --measure cluster --warm-rounds 1 --seconds 20 --set disks.history_mib=13306`, and
-`resnet50` with 15 s and 5400, on 32 quiet cores of an AMD EPYC whose model we did not record. All nodes shared one virtual disk of about 1 GB/s.
-Both commits had throw-away timers in the servers, and ran in turn. The ViT ran once with each, and its first run was cut after 150 s.
+## The limit
 
-| ViT-B/16 | before | after |
+Three servers share one disk. The job keeps 41 steps open, so a group can have 13.7 on average. A round has at most 47 steps, and every sixteenth has a checkpoint of 3 W.
+
+| For a step, in W | written | between servers |
 |---|---|---|
-| seconds from the first saved step to the end | 95 | 74 |
-| steps saved, and rounds closed | 34, 0 | 75, 2 |
-| steps refused | 177, nearly all `not-ready` | 2 `not-ready`, 41 `lease-expired` |
-| a write to the ledger in s: median, 90th percentile, longest | 1.0, 2.9, 5.3 | 0.6, 1.1, 1.6 |
-| a write of a server's log, likewise | 0.2, 1.0, 2.6 | 0.3, 0.5, 0.8 |
-| the longest write of one chunk, with any sync, in s | 15.1 | 3.3 |
-| the longest stall of an event loop in s | 0.7 | 0.7 |
-| seconds out of touch, summed over three servers: had not heard the ledger | 64.4 | 0 |
-| the same: only its own log's write, or only a lag behind the coordinator | 0.8 | 0.2 |
+| alone, with rounds of 24, as in 0.4.0 | 3.15 | 2.22 |
+| the least: its share of a sum | 0.219 | 0.146 |
+| the least: its share of a round and a checkpoint | 0.076 | 0.051 |
+| the sample of sums that is checked | 0 | 0.031 |
 
-**So the guess was half wrong.** Syncs did queue behind gradients, which went through the page cache and reached the disk whole, at their `fsync`.
-But the syncs that mattered were etcd's. The servers heard nothing from the ledger for 2.5 s, and took themselves to be cut off.
+So a step writes at least 100 MB, and the disk that we measured, which sustains about 800 MB/s, allows **8 steps a second**. ResNet-50 writes at least 28 MB, which allows 29.
 
-| ResNet-50, three runs each | before | after |
-|---|---|---|
-| steps a second | 16.1, 19.6, 17.7 | **4.3**, 18.8, 19.2 |
-| steps refused | 0, 0, 0 | **12** `lease-expired`, 0, 0 |
-| the longest write to the ledger in s | 1.1, 0.4, 0.6 | 1.6, 0.1, 0.1 |
-| gradients that were stored alone | 14, 9, 11 | 71, 11, 12 |
-| MB written for a step | 58, 43, 51 | 184, 42, 51 |
-| median staleness | 138, 136, 138 | 71, 124, 135 |
+## The first attempt, and what it showed
 
-ResNet-50 had no `not-ready` refusal here with either commit. **We do not know what began the bad run, and cannot rule out the pacing.**
-0.4.0 made 2.4 and 3.2 steps a second in earlier runs that were cut short. It has not run in turn with these, so four times its speed is still not shown.
+We had [guessed](shared-sums.md#why-steps-are-refused-as-not-ready) that each server's own log waited behind its gradients. Timers showed that it was etcd's syncs: a write to the ledger took
+1.0 s at the median and up to 5.3 s, and servers that heard nothing for 2.5 s took themselves to be cut off. 7dcfacab let only as many chunks be at the disk as it wrote in 0.1 s.
+The ViT then had 2 steps refused as `not-ready`, but 41 as `lease-expired`, beside 75 saved. One of three runs of ResNet-50 fell from about 18 steps a second to 4.3.
+The entry in 86bc1caa has those figures, and the accuracy at the bound on staleness, which differed by less than seeds do.
 
-## What each change gains by itself
+Of that attempt, only 02be3a05 is kept (as ca017ab4): a server whose log waits for its disk begins no step, but finishes those that it has.
 
-**Pacing.** Nine threads wrote files of 340 MB beside one that synced 4 KiB, once for 3 s in each way, on a Zen 5 with AVX-512 at a load of 80.
+## Why leases expired
 
-| | MB/s | the small sync in ms: median, longest |
-|---|---|---|
-| through the page cache, with one `fsync` | 756 | 2, 510 |
-| the same with `sync_file_range` after each chunk, which we chose | 1,279 | 44, 241 |
-| `O_DIRECT`, after which a round would read each gradient from the disk | 1,022 | 40, 171 |
-| `O_DIRECT` with 3 threads | 836 | 25, 107 |
-| `O_DIRECT` with 24 threads and files of 100 MB | 866 | 126, 387 |
+`python -m tests.simulation.shared_disk 1000 21 120` runs the real servers, planner and hospitals in the simulator, with one disk of 1,000 MB/s and 21 buffers at each server.
+It takes 8 s of one core, and it had the same illness: 1.08 steps a second, with 35 refused. A trace of every store showed four causes. We had seen only the last.
 
-The wait grows with the chunks that are at the disk, so their number follows its speed. Our first rule added one after each quick write and took one away
-after each slow one. In a model of a queue it swung between 1 and 7, so the number now comes from the last write's time and its place in the queue.
-`Pacer` has not been timed apart from `write_out`, nor on a really slow disk.
+1. **A group of one did not count as under way.** With cheap passes a server is never busy. So each voted step became a group of one at once, and queued for the disk.
+2. **Homes changed every second.** A site whose steps all wait for a sum is unheard for seconds, and so counted as absent. After each move, its steps went alone.
+3. **Groups took turns at half of their size.** The next group left the moment that the last was saved, just before that one's hospitals asked again.
+4. **Steps behind a lone one went alone too,** at the middle of their leases. Now they do so only if there is no group to store.
 
-**Finishing steps.** A step needs no write of its server's log, which yet dropped it after 2 s. In the simulator, three servers trained for 60 s with one seed.
+## What each rule is worth
 
-| Every write of a server takes about | saved a second, before | after | refused, before | after |
+Each row leaves out one rule of 0b079f91, in that simulation, over 120 s with three seeds. The limit there is 10 steps a second.
+
+| | steps a second | W written for a step | refused |
+|---|---|---|---|
+| before, with one seed | 1.08 | 2.76 | 35 |
+| **all rules** | **7.15, 7.25, 7.55** | 0.40 | 0 |
+| a group waits for more steps only at a busy server | 4.89, 4.89, 4.87 | 0.60 | 0 |
+| homes move as before | 6.36, 5.84, 5.46 | 0.49 | 0 |
+| the steps of a site that has moved go alone | 6.38, 6.92, 6.62 | 0.44 | 0 |
+| the sum that is checked has a group of its own, of two steps | 6.63, 7.09, 6.87 | 0.43 | 0 |
+| a group of one is not under way | 6.65, 7.58, 7.29 | 0.41 | 0 |
+
+The last rule is worth little once the others keep groups large. These rules matter only in harder cases:
+
+| Rule | Case | with it | without it |
+|---|---|---|---|
+| No more steps begin than the next sums can take. | 5 buffers | 2.8 and 2.9 steps a second, none refused | 1.0 and 1.0, with 16 and 17 refused |
+| | no buffers | 0.92 and 0.92, none refused | 0.69 and 0.72, with 28 and 24 refused |
+| A lease is at least 1 s for each 8 MiB of gradient, which is 42 s. | one store in 20 hangs for 15 s | 0 and 9 refused | 21 and 25 refused |
+| The rest of a void group shares a sum again, however late (5becdf09). | the same | 3 refused in five seeds | 9 in two seeds |
+| No step begins beyond five sixths of the bound on staleness. | a round takes 9 s | 4.7 to 4.8 steps a second, at most 151 stale | 4.8 to 5.1, and up to 216 stale |
+
+The last one costs 5% there. We kept it because steps beyond the bound of 144 are heeded less, and void their groups.
+On a disk of 300 MB/s, the job makes 1.9 steps a second with none refused, where it made 0.2 with 12 refused.
+
+Our first rule for holding back gave no credit while a gradient queued. All waiting steps then began together, and 6 to 9 were still refused. Remembering 32 steps for the lease, and not 8, did as well as
+the least lease while nothing hung. We did not try it with hangs.
+
+## On 32 cores
+
+`python -m benchmarks.storing vit-b16 --seconds 75 --set disks.history_mib=13306` ran on 5becdf09, on 32 quiet cores of an AMD EPYC (family 25, AVX2), with the checks for room on the disk switched off.
+It counts from the first saved step. **The runs of 0.4.0 and of ResNet-50 did not start.** We believe that we gave 0.4.0 a `history_mib` below its least, and the build lacked MONAI, which ResNet-50 needs.
+
+| ViT-B/16 | run 1 | run 2 | run 3 | one run of 300 s |
 |---|---|---|---|---|
-| 1.2 s | 1.05 | 1.25 | 5 | 0 |
-| 2.4 s | 0.45 | 0.67 | 21 | 0 |
-| 4 s | 0.03 | 0.27 | 34 | 0 |
-| 2 s, and the members' disks are 200 times as slow as usual | 0.48 | 0.70 | 17 | 3 |
+| steps a second | 2.28 | 2.04 | 2.79 | 2.18 |
+| refused as `lease-expired` | 0 | 0 | 0 | 0 |
+| refused as `not-ready`, and otherwise | 94, 4 | 90, 0 | 148, 0 | 501, 14 |
+| steps in a saved sum | 5.5 | 4.4 | 6.8 | 5.2 |
+| MB on the loopback for a saved step, where a lone one takes 755 | 206 | 273 | 176 | 239 |
+| MB written for a saved step, where a lone one takes 1,071 | 288 | 402 | 256 | 341 |
+| the most GiB on the disk | 21.8 | 17.1 | 13.8 | 40.2 |
 
-With writes of 2.4 s or more, the servers still elect a coordinator about every two seconds.
+So this was 2.9 to 3.9 times from the limit, and moved 23% to 38% of a lone step's bytes, where the target is 25%. The disk wrote 720 to 920 MB/s throughout, and two fifths of the
+processors' time was idle. In one further run a round took 10.8 s at the median, which would allow only 4.4 steps a second.
 
-## What binds now
+**Disk.** The long run closed 20 rounds, and ended at 31.9 GiB. The history grows by 1.13 GiB a round on the three servers together, so it had 22 GiB, and gradients took about 18 GiB more at the peak.
+With the history at its bound of 39 GiB, **we project a peak of 57 GiB.** `run` asks for 67.5 GiB. No whole job has run, nor one long enough to be pruned.
 
-**Steps that go alone keep a disk busy, and a busy disk makes steps go alone.** In the ViT's run, and in the bad one of ResNet-50, about four gradients were
-stored alone for each group, and the disk was busy for nine tenths of the time. A lone gradient took up to 34 s and 14 s, where a lease may have 10 s.
-We read the loop from `trunk/passes/groups.py`, and have not traced it. While one step waits to be stored alone, its hospital's later steps are not in turn for a
-group, so each goes alone too at the middle of its lease. The ViT makes 0.6 steps a second, with 24 cores idle.
+On five cores of a shared Zen 5 with AVX-512, where the processors bind, the ViT made 1.6 steps a second and had none refused.
 
-Those two runs also read 300 MB a second from the disk, where good runs read 4 to 38. A gradient that is over 5 s old is dropped from the page cache before it is read.
+## Steps that are refused as `not-ready`
 
-In the good runs of ResNet-50, rounds bind. Applying a round takes nearly all of its 2.2 s, rounds have their largest size, and the disk is idle half of the time.
+That commit had `sync_file_range` write each file behind (25159bc8), in place of 7dcfacab's count of chunks. We had reasoned that one store at a time keeps the disk's queue short. That was not enough.
+The disk took 1.6 to 3.0 GB/s in a burst, and 0.8 GB/s for long. So we infer that it has a large cache of its own, which each sync must flush. We did not time the syncs in those runs.
 
-## Accuracy at the bound on staleness
+**Now each chunk is synced,** which bounds what any cache holds, and needs no special system call. These figures are from single runs of 1.5 to 5 s on the shared Zen 5, whose disk did not show the long waits.
 
-Rounds that bind hold the staleness near its bound of six rounds. We ran `python -m benchmarks.finetuning pneumoniamnist.npz resnet --batch 4 --group-steps 4
---seeds 1 2 3 4 5`, and `dino`, with `round_ticks` changed from 2 to 40. That job is shorter, so its staleness stops at about 38 steps.
+| Files of 340 MB, beside a sync of 4 KiB | MB/s with 1, 3 and 9 writers | the longest small sync with 9, in ms |
+|---|---|---|
+| one `fsync` at the end | 1,763 with 9 | 511 |
+| `sync_file_range` behind each chunk | 585, 1,011, 1,392 | 53 |
+| `fdatasync` after each chunk | 570, 1,018, 1,672 | 29 |
 
-| Mean AUROC on the test split | median staleness | seed 1 | 2 | 3 | 4 | 5 | mean |
-|---|---|---|---|---|---|---|---|
-| ResNet-18 | 12 | 0.970 | 0.960 | 0.955 | 0.972 | 0.964 | 0.964 |
-| ResNet-18 at the bound | 38 | 0.966 | 0.970 | 0.961 | 0.972 | 0.966 | 0.967 |
-| DINOv2, [measured earlier](shared-sums.md#accuracy) | 12 | 0.956 | 0.958 | 0.964 | 0.951 | 0.945 | 0.955 |
-| DINOv2 at the bound | 38 | 0.952 | 0.954 | 0.956 | 0.955 | 0.950 | 0.953 |
+**And a slow sync no longer costs a group.** A server that is out of touch begins no step, but keeps its steps for as long as three groups may grow. That is 15 s for the ViT, 4 s for ResNet-50, and
+nothing for a trunk without groups. The price is a gap that is as much longer when a server loses only the ledger. The hospitals leave at once a server that the other servers miss.
 
-The differences are smaller than those between seeds. No job has been scored at a staleness of 146 steps itself.
+In the simulator we gave every node's small syncs a median time that changes each second, for 100 s with five seeds. This slows the servers' logs, but not the simulated ledger's commits.
+
+| Median sync | steps a second, before | after | refused in five runs, before | after |
+|---|---|---|---|---|
+| 0.9 s | 1.4 to 2.7 | 2.0 to 2.7 | 182 | 1 |
+| 1.3 s | 0.5 to 0.9 | 1.2 to 1.7 | 264 | 8 |
+
+## One path
+
+A lone step from a buffer is now a group of one at its server too: the same loop chooses it, and the next group waits for it. It keeps its own two entries. To drop those would delete no code, as stored jobs
+need `Save` and `Seal`, and would cost the stand-in [two commits in turn for each step in flight](shared-sums.md#one-path-and-the-stand-in).
 
 ## What is left
 
-- Break the loop of lone steps. A voted step should keep waiting for a group while its earlier steps are all voted and at the same server.
-- Let a large gradient count as new for longer (`_NEW_S` in `storage/blobs.py`), so that a late round reads it from the page cache.
-- Run ResNet-50 more often with and without pacing, to see whether pacing makes the bad run likelier. Then run both networks in turn with 0.4.0.
-- Deleting a round's gradients took up to 8 s on a file system with `discard`. Freeing large buffers stalled event loops for up to 0.7 s.
-- Neither change has met the tests with faults on real processes, `make promises` or the mutants.
+- Run both networks on 32 cores in turn with 0.4.0, with MONAI installed. Give 0.4.0's ViT the `history_mib` that its error names. If steps are still refused, time the syncs.
+- At 100 MB/s for all three servers, a sum takes 30 to 40 s. The coordinator then takes sound servers for stragglers, and 57 steps were refused as `server-lost` beside 128 saved.
+- Larger groups need more steps in flight, and so more staleness. Sums of 16 bits would halve the bytes, and their accuracy is not measured.
+- Deleting a gradient takes about 0.15 s on a file system with `discard`, and the first copy into a buffer takes up to 2 s of page faults.

@@ -4,7 +4,6 @@ These commits are in the history, but their changes are not in the product. To g
 
 | Work | Commits | Its entry there | Why it waits |
 |---|---|---|---|
-| Fewer refusals on a slow disk | 02be3a05, 7dcfacab, 86bc1caa | `journal/slow-disks.md` | With paced writes, one of three runs of ResNet-50 made 4.3 steps a second, against 16 to 20. The ViT still loses a third of its steps. |
 | `run` under `start` | 025bbeaf, and the three before it | `journal/one-supervisor.md` | A short job takes a quarter longer, and the source grows. |
 
 ## The main job so far
@@ -34,7 +33,7 @@ and its longest gap, of 38 s, say nothing of the product's speed.
 
 ## Leads
 
-- Large trunks [have steps refused as `not-ready`](shared-sums.md#why-steps-are-refused-as-not-ready) on a disk that is full of writes, as in 0.4.0.
+- The mends for [a large trunk's refusals as `not-ready`](slow-disks.md#steps-that-are-refused-as-not-ready) have not run on 32 cores.
 - Only [four scenarios of the promises](promises.md#four-scenarios-again-on-77319adf) have run since the echoes of heartbeats, a change to pruning (461a7944) and a round's second try (3b04a90a).
 - `test_a_cut_between_two_zones_costs_little_at_hospitals_on_thin_links` passes with its seed, but 4 of 12 seeds exceed 5 s.
 - Nobody else has read the changes to `test_round_trips`, `test_teams`, `test_wrong_bits` and `test_a_small_site_is_not_passed_over…`, which were to make them stricter.
