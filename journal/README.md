@@ -70,6 +70,8 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [Stalls and cold lanes](stalls.md) | gentle probes, and lanes that are kept warm | stripes on thin links |
 | [Lossy and wavering paths](wavering-paths.md) | stripes on lossy links, and staying with warm lanes | unequal stripes |
 | [Pieces on a pool of lanes](lanes.md) | small pieces, moved in C to any lane with room, and paced by what TCP has acknowledged | volleys that the kernel spaces; a window in place of a pace; keeping to one lane |
+| [A pace on a busy host](late-senders.md) | a late sender catches up, and jitter is no queue | no pace; probes that never end |
+| [One step's timeline](one-step.md) | two parts, and grants that are timed by their uploads' arrival | arithmetic on the event loop |
 | [Where the time goes](where-the-time-goes.md) | a table of the whole job before and after each large change | better places for hospitals |
 | [The whole job on separate machines](whole-job-apart.md) | whole epochs on 60 machines | the largest hospital alone |
 | [Handing work to threads](hand-overs.md) | one future for each call | `ThreadPoolExecutor` |

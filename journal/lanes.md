@@ -14,7 +14,7 @@ path's time. Each piece goes to the next lane whose windows take it at once, so 
 | one thread for each pool, for as long as it has payloads | `transport/{pools,outgoing,incoming}.py` |
 | finding a path's or a link's speed, and sharing the link by rank | `protocol/speeds.py`, `transport/link.py` |
 | opening, naming and closing pools | `hospital/lanes.py`, `trunk/passes/lanes.py` |
-| making, hashing and recording the activations in three parts | `Unfinished` and `Outlet.send_in_pieces` in `hospital/boundary.py` |
+| making, hashing and recording the activations in parts | `Unfinished` and `Outlet.send_in_pieces` in `hospital/boundary.py` |
 
 Payloads within one machine, and those below 128 KiB, travel whole in their pass's own conversation.
 
@@ -180,7 +180,9 @@ These showed in a print of each round's pace beside what arrived, on a busy mach
 
 ## What is left
 
-- The step's code is longer than it was. `crowding.py` remains for proxies, and `Way` in `hospital/lanes.py` for payloads that travel whole.
+[One step's timeline](one-step.md) and [a pace on a busy host](late-senders.md) have the later figures.
+
+- The step's code is longer than it was. `crowding.py` remains, as a proxy that makes connections wait matters more with 32 lanes. `Way` in `hospital/lanes.py` remains, as a hospital that limits its own link has no pools.
 - A step still makes many hand-overs: its bytes have one thread at each end, but its arithmetic and its records have others.
-- Two threads for each pool would take TLS off the path at 10 Gbit/s.
-- A rebooted server may refuse the first steps that name an idle pool, and keeps up to four dead pools of a hospital.
+- Two threads for each pool would take TLS off the path at 10 Gbit/s on Zen 3.
+- A server keeps up to four dead pools of a hospital. Each grant names the pools that the server has, so its own reboot no longer costs a later step.
