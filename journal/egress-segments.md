@@ -47,4 +47,4 @@ With segments, that place could lie before the new file's beginning, and the hos
 - `status` and the console leave out a hospital's bytes if a segment is absent that they have not read.
 - A compressed archive must be unpacked first. A disk without hard links gets a warning, and no segments.
 - The history and the losses are not cut.
-- The scenarios of `tests/promises` and `tests/independent` read only the open file. None of them writes 64 MiB.
+- `tests/independent` reads only the open file. The drill in `tests/promises` reads segments of 64 KiB. Nothing writes 64 MiB.

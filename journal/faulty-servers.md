@@ -96,7 +96,7 @@ A part of a snapshot that was filed after the wrong step cannot be made again ei
 - Scoring, settling, running statistics and the trunk's part of a snapshot are not checked. A settlement that was wrong still stops a rebuild.
 - A coordinator that twice fails to make a logged round again, before any vote, stops with its own message and is not outvoted.
 - A job that has too little memory or only one server is not checked, and `status` does not say so.
-- `tests/independent/reading.py` and `tests/promises/` do not know `Differed` and `Reinstate`, and the rows W1 to W7 have no scenario. `spec/` has no model of the rule.
+- `spec/` has no model of the rule.
 - **Not run:** the whole suite, and in it the planted bugs, the mutants, the fuzzer, the stored folders, the independent audit and most tests on real processes. About 400 seeds
   have run. No real run has checked a group's sum, had native numerics or a large trunk, or used separate machines, and the sample has not been timed on 32 cores.
-  Nobody but the author has held these promises to the nodes under load.
+  [The drill of a long job](promises.md#the-drill-of-a-long-job) has since held real nodes to these promises, and found that a check's buffers outlived it.

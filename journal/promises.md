@@ -755,3 +755,56 @@ Nothing was broken. The other scenarios have not run on this commit.
 | `torn` | 5202 | 1,043 | 61 | 44 |
 | `groups` | 5203 | 3,425 | 25 | 45 |
 | `prune-by-hand` | 5204 | 5,382 | 1 | 45 |
+
+## The drill of a long job
+
+The scenario `months` takes one enrolled alliance through all that 0.5 adds for long jobs. It has four hospitals on 1 Mbit/s, three servers and a small network, so it saves only about six steps a second.
+Its author wrote none of those features. It ran on 3 cores of an AMD EPYC (Zen 5, AVX-512), while other work kept the machine at a load of 45 to 100.
+
+The network notes each picture that a bottom computes on, so a drop is checked by what was read, and not by what the hospital says. The checker signs the first certificates again, so that they really end
+after eight minutes. The next release is a copy with the next wire, and with segments of 64 KiB.
+
+| Source | Seed | Seconds | Steps saved | Faults | Verdict, of 87 rows |
+|---|---|---|---|---|---|
+| The features before they were merged, with the mend of 9755983d | 7001 | 1,379 | 4,137 | 69 | **M12 broke,** by open files. Eight more rows broke by the checker's own mistakes. |
+| Shortly before 7c52e6f4 | 7002 | | | | It did not start within 180 s, as two tests shared its cores. A second try was ended once its probe had shown the leak below. |
+| Shortly before 951ba934 | 7002 | 1,295 | 4,335 | 73 | **M12 broke, by a server's memory. H1 broke, as the hospital stayed too far below its limit to show anything.** |
+
+No play lost a saved step, used a dropped patient in a new step, or saved a wrong step in the job that checks every pass. In the last, the job that checks a sample saved 47 to 51 wrong steps before their server was outvoted.
+The switch cost the hospitals that were ready 18 to 22 s. All 30 kinds of forged record that apply were caught. `groups` and `mistakes` broke nothing with the seed 7003, on 951ba934 and 7c52e6f4.
+An earlier `groups` did not start beside other tests.
+
+### What was wrong
+
+| Fault | How we knew | Fix |
+|---|---|---|
+| [A kit from before a drop](dropping-patients.md#a-kit-from-before-the-drop) undid it, or could never rebuild. | It was a known limit. | 9755983d |
+| A check and its poll referred to each other. So a room and a version of the trunk outlived each checked pass, outside the budget, until a full garbage collection. | M12. A probe then showed 13 of 19 rooms in use during a pause, and 63 rooms in the end. With the fix, none is in use in a pause, and there are 21. | 396482bb |
+| An invited newcomer to the first job kept failing, and was told to check its credentials. | Its log | e22b09a8 |
+
+**We first took the growing count of files for a pool that had met a busier moment.** We replaced the rule by one with a fixed bound, which this leak would have passed. Only the probe showed that the first rule had been right.
+That rule compared the last third of a process's life with the first, and so also blamed a hospital that had begun its life at rest. M12 now compares two pauses, and lets a pool double. In the first play, workers went from 42 to 96 files.
+
+The checker's own mistakes were four. It took `approve --newcomer` for the approval of a job, and sought the word "outvoted" in the line of a server that did not answer. It counted scores and a server's note of its log
+as changes by bad input, and expected other words in two refusals, of which one was indeed unclear.
+
+### What is left
+
+- **A server's main process went from 68 to 89 MiB** between the pauses, over 2,538 steps and 41 faults. M12 allows 83, and stays broken. The cause is not known. Its open files were level, and so were all other processes.
+  The two other servers had reached 80 and 82 MiB in the few minutes since their restarts. In the first play, memory rose in steps and was flat between them. That suggests a heap that keeps its largest size, but does not show it.
+- H1 needs the hospital to reach half of its limit, and it reached 0.75 of 1.5 Mbit/s in the few steps after its restart. The drill now meters two epochs, with the same bounds. It has not been played since.
+- No scenario has run since 748f018c and 9f413eca, which changed how large files are synced and how long a server that is out of touch keeps its steps.
+
+### Tests that others had changed
+
+All of these were read, and none had been eased.
+
+| Tests | Verdict |
+|---|---|
+| `test_round_trips`, `test_teams`, `test_a_small_site_is_not_passed_over…` | As strict. The last now fails if its scene turns nobody away. |
+| `test_wrong_bits`, and the simulator's oracle with faulty servers | Stricter. A wrong step is excused only at a server that a test has made faulty. A vote's digest is compared in 12 bytes where the other 4 stand for its inputs. |
+| `test_rights`, `test_late_upgrades`, `test_switching`, `test_renewing`, `test_wrong_numbers` | As strict. A server's own `serve` may now take a snapshot, which it could already write to the ledger. |
+| The judge's `AskRenewal` | It had judged nothing, as only `serve` sends that message. B1 now covers the records of `serve` and `approve` too, in enrolled alliances. |
+| `test_pools`, `test_independent_audit`, `test_limits_of_a_run`, `test_compare`, the simulator's overflows and members | As strict. `test_joining_late` waits longer for two events, which judges no promise. |
+
+We also read 461a7944, 3b04a90a and the echoes of heartbeats for losses and wrong answers, and found none.

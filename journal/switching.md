@@ -100,7 +100,7 @@ switcher, order and rules. Its programs and its calls between nodes are models.
   and the tests check that the process ID stays and that the first program hands a restart on.
 - Only the simulator has switched within one wire, or twice in a row. No real process has switched in a later job, or
   under `start`. No test exports one model from a pending snapshot.
-- The checker of promises has no scenario for rows U9 to U13, and nobody but the author has checked them. The
+- [The drill of a long job](promises.md#the-drill-of-a-long-job) checks rows U9 to U13. The
   independent audit's patterns allow the new field of `AskRevoked`, but that audit has not been run since.
 - An order cannot change PyTorch. A release that needs another PyTorch must still be installed by hand.
 - A server that is restored from before the order hears it again from the others. If all servers are, somebody must start

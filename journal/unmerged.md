@@ -36,4 +36,3 @@ and its longest gap, of 38 s, say nothing of the product's speed.
 - The mends for [a large trunk's refusals as `not-ready`](slow-disks.md#steps-that-are-refused-as-not-ready) have not run on 32 cores.
 - Only [four scenarios of the promises](promises.md#four-scenarios-again-on-77319adf) have run since the echoes of heartbeats, a change to pruning (461a7944) and a round's second try (3b04a90a).
 - `test_a_cut_between_two_zones_costs_little_at_hospitals_on_thin_links` passes with its seed, but 4 of 12 seeds exceed 5 s.
-- Nobody else has read the changes to `test_round_trips`, `test_teams`, `test_wrong_bits` and `test_a_small_site_is_not_passed_over…`, which were to make them stricter.

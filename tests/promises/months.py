@@ -276,7 +276,7 @@ def keep_to_limits(rig, strikes):
     set_limits(rig, SITE, "mbit_s = 1.5")
     with metered(rig, "H1", 1.5, "as a server and the hospital are killed"):
         strikes.strike("kill", ["trunk-2", SITE], 1, rig.chance)
-        saves(rig, "H2", SITE, "within its limit")
+        two_epochs(rig, "H2", SITE, "within its limit")
     rig.pace(MBIT_S, SITE)
     back = datetime.datetime.now(datetime.UTC) + datetime.timedelta(hours=3)
     hours = f'hours = ["{back:%H:%M}-{back + datetime.timedelta(hours=1):%H:%M}"]'
