@@ -19,10 +19,10 @@ from pathlib import Path
 
 import psutil
 
-from splitledger.allocator import keep_heap_small
 from splitledger.cluster.machine import usable_cores
 from splitledger.config.job import Job, load_job
 from splitledger.learning import numerics
+from splitledger.system.allocator import keep_heap_small
 
 Step = Callable[[bool], bool]  # is told whether the time is up, and returns whether to stop
 _FORKS = multiprocessing.get_context("fork")

@@ -27,7 +27,6 @@ from benchmarks.trace import hops
 from splitledger.cluster.links import Links
 from splitledger.cluster.machine import HOST, allow_many_sockets
 from splitledger.cluster.preparation import write_node_files
-from splitledger.concurrency import Waits, WakefulLoop, now_s
 from splitledger.config.files import write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import USUAL_BATCH_SIZE, Job
@@ -41,11 +40,12 @@ from splitledger.identity.credentials import Credentials
 from splitledger.ledger.client import EtcdLedger
 from splitledger.ledger.member.process import run_member
 from splitledger.monitoring.cores import Cores
-from splitledger.process import dying_with_us
+from splitledger.node.process import dying_with_us
 from splitledger.protocol.entries import Begin
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles, make_folder, settlement_path
 from splitledger.storage.records import SqliteRecords
+from splitledger.system.concurrency import Waits, WakefulLoop, now_s
 from splitledger.transport.network import TlsNetwork
 from splitledger.trunk.keeper import ServerPorts
 from splitledger.trunk.server import TrunkServer

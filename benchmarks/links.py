@@ -32,9 +32,9 @@ from benchmarks.heat import BUILD, ROOT
 from benchmarks.paths import SERVERS_HOST, Ends, NetworkPath, laid
 from benchmarks.product import source_of
 from benchmarks.reference import peers_python
-from splitledger.allocator import preloading_tcmalloc
 from splitledger.config.job import USUAL_BATCH_SIZE
 from splitledger.config.node import load_node
+from splitledger.system.allocator import preloading_tcmalloc
 
 SERVERS, FIRST_PORT = 4, 7443
 STARTING_S = 120

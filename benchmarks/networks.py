@@ -28,12 +28,12 @@ from typing import Any, NamedTuple
 import psutil
 
 from benchmarks import meter, processor
-from splitledger.allocator import preloading_tcmalloc
 from splitledger.audit.log import Log, read_facts
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.node import NodeConfig
 from splitledger.operations.operator import Operator
 from splitledger.protocol.entries import Closed, Refused, Saved
+from splitledger.system.allocator import preloading_tcmalloc
 
 NETWORKS = Path(__file__).parents[1] / "examples" / "networks"
 MODELS = {  # the function that builds each, its options, and its cuts

@@ -21,11 +21,11 @@ from typing import Any, get_args
 import psutil
 from msgspec.structs import replace
 
-from splitledger.allocator import preloading_tcmalloc
 from splitledger.config.job import Job
 from splitledger.config.network import NetworkChoice
 from splitledger.config.numerics import Kernels, Numerics
 from splitledger.learning import draws
+from splitledger.system.allocator import preloading_tcmalloc
 from splitledger.trunk.forks import ForkedTrunk
 
 EXAMPLE = functools.partial(

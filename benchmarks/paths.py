@@ -21,7 +21,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from splitledger.memory_files import memory_file
+from splitledger.system.memory_files import memory_file
 
 SERVERS_HOST = "192.0.2.2"  # and the hospitals have the odd addresses
 _WITHIN = "ip", "netns", "exec"

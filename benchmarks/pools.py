@@ -24,12 +24,12 @@ from pathlib import Path
 
 from benchmarks.moving import PAYLOAD_BYTES
 from benchmarks.paths import SERVERS_HOST, NetworkPath, keep_stalling, laid
-from splitledger.concurrency import every, race
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.messages import Done, Lane, Message
 from splitledger.protocol.pieces import MOST_LANES
 from splitledger.protocol.ports import Channel, LinkError
+from splitledger.system.concurrency import every, race
 from splitledger.transport.network import TlsNetwork
 
 SERVER, ADDRESS, IN_FLIGHT = "trunk-0", f"{SERVERS_HOST}:7443", 4

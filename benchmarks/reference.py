@@ -16,10 +16,10 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from benchmarks.heat import BUILD, Heat, Result
-from splitledger.allocator import preloading_tcmalloc
 from splitledger.cluster.links import Links
 from splitledger.cluster.machine import cores_for
 from splitledger.cluster.preparation import prepared, write_node_files
+from splitledger.system.allocator import preloading_tcmalloc
 
 _PEERS, _REQUIREMENTS = BUILD / "peers", Path(__file__).with_name("requirements.txt")
 _WARM_STEPS = 8  # of every hospital, before the clock starts

@@ -27,7 +27,7 @@ import tomli_w
 
 from benchmarks.heat import ROOT
 from benchmarks.links import PROGRAM, running
-from splitledger.allocator import preloading_tcmalloc
+from splitledger.system.allocator import preloading_tcmalloc
 
 LOOK_S = 2
 

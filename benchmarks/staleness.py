@@ -187,7 +187,7 @@ class Simulation:
         self.waiting.append(SavedStep(staleness, weight, step.own_progress, shared))
 
     def weigh(self, site: Site, gradient: bytes) -> float:
-        """By its gradient norm. poison.py shows that honest steps have full weight."""
+        """By its gradient norm. Our runs show that honest steps have full weight."""
         return 1.0
 
     def _turn_rounds(self) -> None:

@@ -16,11 +16,11 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from splitledger.buffers import aligned_buffer
 from splitledger.config.job import Job
 from splitledger.config.network import NetworkChoice
 from splitledger.learning import numerics
 from splitledger.protocol.steps import digest
+from splitledger.system.buffers import aligned_buffer
 
 ROOT = Path(__file__).parents[1]
 SHAPES, EXAMPLES = str(ROOT / "benchmarks/shapes"), str(ROOT / "examples/networks")

@@ -28,4 +28,13 @@ Groups of modules imported each other, each hidden by a late import or by `TYPE_
 |---|---|
 | `config/node.py` and `own_settings.py` | The second names the three keys that it needs in a `Protocol`. Moving the readers out of the first would have changed twenty imports. |
 | `jobs/lifecycle.py`, `queue_api.py` and `upgrade/` | Asking a server's own process became `jobs/own_process.py`. |
-| `cli/app.py`, `run.py` and `calls/process.py` | The one constant that the last two share moved up. |
+| `cli/app.py`, `run.py` and `calls/process.py` | The one constant that the last two share has its own module. |
+| Six modules of `data/`, through `Study` | It has its own module, `data/study.py`. |
+
+An import rule now forbids a cycle in most packages. `trunk/` and `learning/` have no cycle of modules either, but some of their sub-packages still import
+each other, so the rule does not cover them.
+
+## The top of the package
+
+Fourteen modules lay beside the packages. `process.py` and `crashes.py` became `node/`, and eleven that know nothing of training became `system/`. `errors.py`
+stays, as users see its name in their tracebacks. No page, stored folder or exported model named a module that moved.

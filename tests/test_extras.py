@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from splitledger.extras import MODULES
+from splitledger.system.extras import MODULES
 from tests.alliance.kits import Kits
 from tests.clusters import splitledger
 from tests.repository import ROOT

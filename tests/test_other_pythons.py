@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from splitledger.memory_files import memory_file
+from splitledger.system.memory_files import memory_file
 from tests.clusters import train
 
 LIKE_CONDA = """

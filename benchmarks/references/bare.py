@@ -17,7 +17,6 @@ from types import SimpleNamespace
 from typing import TypeVar
 
 from benchmarks.references import History, command_line, parties
-from splitledger.concurrency import Signal, now_s, race
 from splitledger.config.job import USUAL_BATCH_SIZE
 from splitledger.hospital import process as hospital_process
 from splitledger.hospital.node import HospitalPorts
@@ -26,6 +25,7 @@ from splitledger.protocol import messages
 from splitledger.protocol.budget import bytes_for_passes
 from splitledger.protocol.ports import Channel, LinkError
 from splitledger.protocol.steps import Blob
+from splitledger.system.concurrency import Signal, now_s, race
 from splitledger.trunk import process as trunk_process
 from splitledger.trunk.aggregation.versions import FAN_OUT
 from splitledger.trunk.forks import ForkedTrunk

@@ -16,8 +16,8 @@ from collections.abc import Callable, Generator
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from pathlib import Path
 
-from splitledger.allocator import keep_heap_small
 from splitledger.learning import numerics
+from splitledger.system.allocator import keep_heap_small
 
 numerics.pin()  # before torch is imported
 keep_heap_small()  # as a node of splitledger does

@@ -25,7 +25,7 @@ from splitledger.config.job import load_job
 from splitledger.config.node import NodeConfig, role_of, split_address
 from splitledger.config.policy import Policy
 from splitledger.identity.credentials import Credentials
-from splitledger.process import dying_with_us
+from splitledger.node.process import dying_with_us
 from tests.clusters import SPLITLEDGER, own_subnet, splitledger, wait_until, write_job
 
 

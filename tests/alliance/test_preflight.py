@@ -13,15 +13,15 @@ from unittest import mock
 
 import pytest
 
-from splitledger.concurrency import race
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.node import split_address
 from splitledger.identity.authorities import Authorities
+from splitledger.node.process import dying_with_us
 from splitledger.operations import preflight as checks
 from splitledger.operations import probe
-from splitledger.process import dying_with_us
 from splitledger.protocol.ports import DeclinedError, LinkError
 from splitledger.storage.files import exclusive
+from splitledger.system.concurrency import race
 from splitledger.transport import routes
 from splitledger.transport.network import OtherJobError
 from tests.alliance.kits import Kits

@@ -18,7 +18,6 @@ from cryptography.hazmat.primitives.asymmetric.utils import (
 )
 
 from splitledger.cli import alliance as commands
-from splitledger.concurrency import Waits, race, stop
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import LOOK_S
@@ -49,6 +48,7 @@ from splitledger.protocol.queue import Queued
 from splitledger.protocol.release import QUEUE
 from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.steps import Blob, StepId
+from splitledger.system.concurrency import Waits, race, stop
 from splitledger.transport.door import Door
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import watch

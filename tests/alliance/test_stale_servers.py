@@ -12,16 +12,15 @@ import msgspec
 import pytest
 
 from splitledger.audit.sources.servers import TrunkServers
-from splitledger.concurrency import Waits
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job, Start
 from splitledger.config.zones import NO_ZONES
 from splitledger.errors import FatalError
 from splitledger.hospital.state import HospitalState
 from splitledger.jobs import offers
+from splitledger.node.process import dying_with_us
 from splitledger.operations import orders
 from splitledger.operations.operator import Operator
-from splitledger.process import dying_with_us
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import TRUNK
 from splitledger.protocol.generations import FIRST_GENERATION
@@ -31,6 +30,7 @@ from splitledger.protocol.snapshots import Snapshot
 from splitledger.results.trunks import NoServerError, OverTheWire
 from splitledger.storage.files import part_path
 from splitledger.storage.records import SqliteRecords
+from splitledger.system.concurrency import Waits
 from splitledger.trunk.share import Closing, Share
 from tests.alliance.kits import Kits
 from tests.clusters import SPLITLEDGER, splitledger, wait_until

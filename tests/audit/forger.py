@@ -17,7 +17,6 @@ from splitledger.audit.log import read_facts
 from splitledger.audit.replay import tasks
 from splitledger.audit.verify.command import verify
 from splitledger.cluster.logbook import Logbook
-from splitledger.concurrency import Waits, race
 from splitledger.config.folder import RunFolder
 from splitledger.data.opening import open_hospital
 from splitledger.hospital.state import HospitalState
@@ -36,6 +35,7 @@ from splitledger.protocol.signatures import Signer
 from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import part_path
 from splitledger.storage.records import SqliteRecords
+from splitledger.system.concurrency import Waits, race
 from splitledger.trunk.log.archive import Archive
 from tests.signing import hospital_of
 

@@ -9,12 +9,12 @@ import pytest
 
 from splitledger.audit.disks import secret_of
 from splitledger.audit.egress import Summary, summarise_all
-from splitledger.concurrency import Waits
 from splitledger.config.folder import RunFolder
 from splitledger.hospital.egress import EgressFile, anchor_path
 from splitledger.hospital.traffic import SentBytes
 from splitledger.protocol.entries import Retire
 from splitledger.protocol.ports import Departure
+from splitledger.system.concurrency import Waits
 from tests.clusters import splitledger
 
 SITE = "hospital-0"

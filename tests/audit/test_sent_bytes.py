@@ -8,7 +8,6 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from splitledger.concurrency import Waits
 from splitledger.config.job import Job, Pace
 from splitledger.config.network import NetworkChoice
 from splitledger.config.versions import THIRD
@@ -21,6 +20,7 @@ from splitledger.operations.duration import duration
 from splitledger.operations.sending import Sending, StudyBytes, study_bytes
 from splitledger.operations.thin_links import on_a_link
 from splitledger.protocol.ports import PART, Departure
+from splitledger.system.concurrency import Waits
 from tests import clusters
 from tests.learning.test_cutting import CUTS, table_for
 from tests.learning.test_narrow_cut import CASES, narrow_job

@@ -8,7 +8,6 @@ from pathlib import Path
 from typing import Any
 
 from splitledger.cluster.machine import free_address
-from splitledger.concurrency import Waits, race, stop
 from splitledger.config.job import Job
 from splitledger.config.policy import Policy
 from splitledger.hospital.node import Hospital, HospitalPorts
@@ -25,6 +24,7 @@ from splitledger.protocol.entries import (
 from splitledger.protocol.steps import Step, StepId
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
+from splitledger.system.concurrency import Waits, race, stop
 from splitledger.transport.network import TlsNetwork
 from splitledger.trunk.keeper import ServerPorts
 from splitledger.trunk.server import TrunkServer

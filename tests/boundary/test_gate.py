@@ -14,7 +14,6 @@ from splitledger import train
 from splitledger.audit.egress import summarise_all
 from splitledger.audit.sources.feed import Feed
 from splitledger.cli import nodes
-from splitledger.concurrency import Waits
 from splitledger.config.files import as_toml, read_toml, write_toml
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.job import Disks
@@ -43,6 +42,7 @@ from splitledger.protocol.notices import Inheritance, Plan
 from splitledger.protocol.queue import Queued
 from splitledger.results.evaluation import alliance, command
 from splitledger.results.trunks import OverTheWire
+from splitledger.system.concurrency import Waits
 from tests.alliance.kits import Kits
 from tests.clusters import splitledger, wait_until
 

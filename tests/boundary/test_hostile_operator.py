@@ -13,7 +13,6 @@ import pytest
 from msgspec.structs import replace
 
 from splitledger.cluster.machine import free_address
-from splitledger.concurrency import Waits, race
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Data, Job
@@ -45,6 +44,7 @@ from splitledger.protocol.messages import (
 from splitledger.protocol.ports import Channel, DeclinedError
 from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import PartFiles
+from splitledger.system.concurrency import Waits, race
 from splitledger.transport.network import TlsNetwork
 from tests.alliance.kits import Kits
 from tests.boundary.scene import RUN, SERVER, SITE, Record

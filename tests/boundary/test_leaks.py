@@ -13,10 +13,10 @@ import psutil
 import pytest
 
 from splitledger.cluster.launcher import Cluster, launch
-from splitledger.concurrency import race
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import role_of
 from splitledger.protocol.steps import digest
+from splitledger.system.concurrency import race
 from tests.clusters import event, splitledger, write_job
 
 PRIVATE = {"study IDs", "pixels", "labels"} | {

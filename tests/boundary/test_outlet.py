@@ -10,7 +10,6 @@ from unittest import mock
 
 import pytest
 
-from splitledger.concurrency import Waits
 from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital import egress
@@ -39,6 +38,7 @@ from splitledger.protocol.messages import (
 from splitledger.protocol.models import Cut
 from splitledger.protocol.ports import DamagedError, Departure, LinkError
 from splitledger.protocol.steps import Step, StepId, digest
+from splitledger.system.concurrency import Waits
 
 NAME, SECRET = "hospital-0", b"secret"
 STEP, SMUGGLED = Step(StepId(NAME, 1, 2), 3), Step(StepId("Mrs Jones, effusion", 1, 2), 3)

@@ -13,12 +13,12 @@ from unittest import mock
 
 import pytest
 
-from splitledger.concurrency import Waits
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.egress import EgressFile, anchor_path, read_record
 from splitledger.hospital.segments import Segment, index_path
 from splitledger.hospital.traffic import SentBytes
 from splitledger.protocol.ports import DamagedError, Departure
+from splitledger.system.concurrency import Waits
 
 SECRET, TWO_LINES = b"secret", 150  # bytes
 CALLS = "fsync", "fdatasync", "link", "unlink", "replace", "pwrite", "fchmod", "mkdir"

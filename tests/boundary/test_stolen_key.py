@@ -5,7 +5,6 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from splitledger.concurrency import first_cause
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import (
     Join,
@@ -15,6 +14,7 @@ from splitledger.protocol.entries import (
 )
 from splitledger.protocol.messages import Follow, Item, News, Submission, Vote
 from splitledger.protocol.signatures import Signer
+from splitledger.system.concurrency import first_cause
 from tests.boundary.scene import JOB, SITE, Scene, play
 from tests.protocol.scripts import DIGEST, sealed
 

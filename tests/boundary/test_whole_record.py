@@ -10,12 +10,12 @@ from pathlib import Path
 import pytest
 
 from splitledger.audit.egress import Summary, Total, summarise_all
-from splitledger.concurrency import Waits
 from splitledger.hospital.egress import EgressFile, End, Line, anchor_path, read_record
 from splitledger.hospital.gauges import write_metrics
 from splitledger.hospital.history_file import HistoryFile
 from splitledger.jobs.folders import folder_of, lay_out
 from splitledger.protocol.ports import PART, Departure
+from splitledger.system.concurrency import Waits
 from tests.boundary.test_gate import SAFE, SITE, real, site  # noqa: F401
 from tests.clusters import splitledger
 

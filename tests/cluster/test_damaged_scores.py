@@ -7,12 +7,12 @@ import shutil
 from pathlib import Path
 
 from splitledger.cluster.launcher import launch
-from splitledger.concurrency import Waits
 from splitledger.config.folder import RunFolder
 from splitledger.console.report.scores import by_epoch, final_scores, read_notes
 from splitledger.hospital.metrics import MetricsFiles, metrics_path
 from splitledger.protocol.models import Measure, Scores
 from splitledger.storage.files import part_path
+from splitledger.system.concurrency import Waits
 from tests.clusters import splitledger, train, wait_until, write_job
 
 SITE = "hospital-0"

@@ -14,11 +14,11 @@ from splitledger.cluster import disks
 from splitledger.cluster.launcher import launch
 from splitledger.cluster.processes import NodeProcess
 from splitledger.cluster.random_faults import with_random_faults
-from splitledger.concurrency import Signal, race, stop
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Action, Job, load_job
 from splitledger.console.report.scores import read_notes
 from splitledger.errors import FatalError
+from splitledger.system.concurrency import Signal, race, stop
 from tests.clusters import Run, event, splitledger, train, wait_until, write_job
 from tests.repository import EXAMPLES
 
@@ -67,7 +67,7 @@ def test_the_coordinator_is_whichever_server_coordinates_at_that_moment(tmp_path
 )
 def test_the_kind_of_a_nodes_error_decides_and_not_its_words(tmp_path, error, state) -> None:
     program = (
-        "from splitledger import errors, outcomes\n"
+        "from splitledger import errors; from splitledger.system import outcomes\n"
         f"print('error:', error := errors.{error})\n"
         "outcomes.tell_parent(outcomes.outcome_of(error, 1, str(error)))\n"
         "raise SystemExit(1)"

@@ -6,8 +6,8 @@ import subprocess
 
 import pytest
 
-from splitledger import control_groups
 from splitledger.cluster.machine import usable_cores
+from splitledger.system import control_groups
 from tests.clusters import SPLITLEDGER, write_job
 from tests.console.test_live import LIGHT
 

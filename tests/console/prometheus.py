@@ -9,7 +9,7 @@ import urllib.request
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from splitledger.process import dying_with_us
+from splitledger.node.process import dying_with_us
 from tests.clusters import wait_until
 from tests.repository import ROOT
 

@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from splitledger.clock import held_steady, time_of_day_s
 from splitledger.cluster.logbook import Logbook, Stretch
+from splitledger.system.clock import held_steady, time_of_day_s
 from tests.console.made_up import MadeUp
 from tests.console.test_overview import JOB, healths
 

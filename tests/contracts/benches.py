@@ -11,7 +11,6 @@ from unittest import mock
 
 import pytest
 
-from splitledger.concurrency import Waits, race, stop
 from splitledger.config.job import MEMBERS
 from splitledger.identity.authorities import Authorities
 from splitledger.protocol.ports import Blobs, Handler, Ledger, Network, Parts, Records
@@ -19,6 +18,7 @@ from splitledger.protocol.steps import Blob
 from splitledger.storage.blobs import BlobFiles, BlobStore, blob_path
 from splitledger.storage.files import PartFiles
 from splitledger.storage.records import SqliteRecords, records_path
+from splitledger.system.concurrency import Waits, race, stop
 from splitledger.transport.network import TlsNetwork
 from tests.ledger.rig import running_rig
 from tests.simulation.disk import Disk, FakeBlobFiles, FakeParts, FakeRecords, Harm

@@ -5,11 +5,11 @@ import errno
 import os
 from unittest import mock
 
-from splitledger.buffers import Recycler
-from splitledger.concurrency import stop
 from splitledger.protocol.chunks import CHUNK_BYTES, chunks_bytes
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import blob_folder, blob_path
+from splitledger.system.buffers import Recycler
+from splitledger.system.concurrency import stop
 from tests.contracts.benches import RealBench, on_real
 
 DATA = os.urandom(1001) * (2 * CHUNK_BYTES // 1000)

@@ -11,7 +11,6 @@ from unittest import mock
 
 import pytest
 
-from splitledger.concurrency import Waits, race
 from splitledger.protocol.alliance import Alliance, Record
 from splitledger.protocol.entries import TRUNK, Mark, Part
 from splitledger.protocol.steps import Blob, digest
@@ -19,6 +18,7 @@ from splitledger.storage import blobs, stamps
 from splitledger.storage.queue_log import QueueLog
 from splitledger.storage.readings import Readings
 from splitledger.storage.records import RecordReader
+from splitledger.system.concurrency import Waits, race
 from splitledger.trunk.keeper import Keeper
 from tests.trunk.lone import JOB, alone, encoded, started
 from tests.trunk.test_server_process import LOG, live_in_a_later_job

@@ -13,7 +13,6 @@ from unittest import mock
 
 import pytest
 
-from splitledger.concurrency import Waits, stop
 from splitledger.config.node import load_node
 from splitledger.errors import BadInputError
 from splitledger.hospital.history import History
@@ -23,6 +22,7 @@ from splitledger.protocol.entries import Joined, Refused, Retired, Saved
 from splitledger.protocol.messages import Follow, Item
 from splitledger.protocol.models import Measure, Scores
 from splitledger.protocol.steps import Step, StepId
+from splitledger.system.concurrency import Waits, stop
 from tests.protocol.scripts import A, prepare, step
 
 START = StepId(A, 0, 0)

@@ -8,7 +8,6 @@ from unittest import mock
 import psutil
 import pytest
 
-from splitledger.concurrency import Waits
 from splitledger.errors import StartAgainError
 from splitledger.hospital import keeping
 from splitledger.hospital.keeping import records_of
@@ -17,6 +16,7 @@ from splitledger.protocol.entries import Score
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.steps import StepId
 from splitledger.storage import records as storage
+from splitledger.system.concurrency import Waits
 from tests.contracts.benches import Bench, on_both
 
 

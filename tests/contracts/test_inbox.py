@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable
 
 import pytest
 
-from splitledger.concurrency import race
+from splitledger.system.concurrency import race
 from splitledger.transport.door import Inboxes
 from splitledger.transport.routes import accept, listener_at, until_readable
 

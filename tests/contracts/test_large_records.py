@@ -9,10 +9,10 @@ from pathlib import Path
 
 import pytest
 
-from splitledger.concurrency import Waits
 from splitledger.protocol.ports import DamagedError
 from splitledger.storage import records
 from splitledger.storage.records import SqliteRecords, salvage, set_aside
+from splitledger.system.concurrency import Waits
 
 LARGE = random.Random(0).randbytes(20_500)
 ROWS = [("state", 1, LARGE), ("state", 2, LARGE[:4000]), ("states", 1, b"small")]

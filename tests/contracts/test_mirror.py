@@ -10,7 +10,6 @@ from unittest import mock
 
 import pytest
 
-from splitledger.concurrency import Signal, Waits
 from splitledger.config.node import load_node
 from splitledger.errors import StartAgainError
 from splitledger.hospital import mirror
@@ -20,6 +19,7 @@ from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import encode
 from splitledger.storage.mirror import MirrorDisk, MirrorFolder
 from splitledger.storage.records import SqliteRecords
+from splitledger.system.concurrency import Signal, Waits
 
 SITE = "hospital-0"
 

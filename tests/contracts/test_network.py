@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pytest
 
-from splitledger.concurrency import now_s
 from splitledger.config.timing import RETRY_REJECTED_S, timing
 from splitledger.identity.authorities import Authorities
 from splitledger.protocol.entries import encode
@@ -24,6 +23,7 @@ from splitledger.protocol.messages import (
     Redirect,
 )
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network
+from splitledger.system.concurrency import now_s
 from splitledger.transport.channel import MAX_MESSAGE_BYTES
 from splitledger.transport.limits import MOST_TOLD, ConnectionLimits
 from splitledger.transport.network import TlsNetwork

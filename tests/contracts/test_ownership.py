@@ -10,11 +10,11 @@ from unittest import mock
 
 import pytest
 
-from splitledger.concurrency import Waits
 from splitledger.errors import StartAgainError
 from splitledger.storage.files import with_checksum
 from splitledger.storage.ownership import own_records
 from splitledger.storage.records import records_path
+from splitledger.system.concurrency import Waits
 
 OWN = "hospital-0 of run first"
 LEFT = {"snapshots/0.safetensors", "blobs/sum"}

@@ -14,16 +14,16 @@ from unittest import mock
 
 import pytest
 
-from splitledger.concurrency import Waits
 from splitledger.errors import StartAgainError
 from splitledger.hospital.egress import EgressFile, anchor_path, read_record
 from splitledger.identity.authorities import Authorities
-from splitledger.process import live_in
+from splitledger.node.process import live_in
 from splitledger.protocol.ports import Departure
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import make_folder
 from splitledger.storage.records import MalformedError, RecordReader, SqliteRecords, records_path
+from splitledger.system.concurrency import Waits
 from splitledger.transport.network import TlsNetwork
 from splitledger.trunk.replicas.placement import Replicas
 from tests.clusters import without_descriptors
@@ -175,7 +175,7 @@ def test_no_page_is_lost_whose_sync_fails_after_a_reader_has_held_it_up(tmp_path
 
 KILLED_AT_A_FAILED_SYNC = """
 import asyncio, os, pathlib, sys
-from splitledger.concurrency import Waits
+from splitledger.system.concurrency import Waits
 from splitledger.storage.records import SqliteRecords
 
 records = SqliteRecords(pathlib.Path(sys.argv[1]), Waits())

@@ -12,12 +12,12 @@ from typing import NamedTuple
 
 import pytest
 
-from splitledger.concurrency import every, stop
 from splitledger.config.timing import timing
 from splitledger.protocol.messages import Done, Lane
 from splitledger.protocol.pieces import BLOCK_BYTES
 from splitledger.protocol.ports import Incoming, LinkError, Outgoing
 from splitledger.protocol.speeds import LEAST_CATCH_UP_S
+from splitledger.system.concurrency import every, stop
 from splitledger.transport import channel as channels
 from splitledger.transport.link import BYTES_S, FREE_S
 from splitledger.transport.pools import LaneFacts

@@ -5,9 +5,9 @@ import contextlib
 
 import pytest
 
-from splitledger.concurrency import race
 from splitledger.protocol.messages import Content
 from splitledger.protocol.ports import LinkError
+from splitledger.system.concurrency import race
 from splitledger.transport.network import TlsNetwork
 from tests.contracts.benches import SERVER, RealBench, on_real
 from tests.contracts.test_network import echo

@@ -7,7 +7,6 @@ from pathlib import Path
 
 import pytest
 
-from splitledger.concurrency import Waits, race
 from splitledger.jobs import keeping
 from splitledger.protocol.entries import TRUNK, Part, encode
 from splitledger.protocol.ports import DamagedError
@@ -16,6 +15,7 @@ from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
 from splitledger.storage.readings import has_decayed
 from splitledger.storage.records import SqliteRecords
+from splitledger.system.concurrency import Waits, race
 from splitledger.trunk.log.archive import Archive, Logged
 from tests.trunk.lone import JOB, OPENING, encoded
 

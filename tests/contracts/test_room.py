@@ -8,8 +8,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from splitledger.concurrency import race
 from splitledger.storage import room
+from splitledger.system.concurrency import race
 
 GIB = 1 << 30
 

@@ -16,12 +16,10 @@ from unittest import mock
 import filelock
 import pytest
 
-from splitledger import control_groups
-from splitledger.concurrency import Waits
 from splitledger.errors import StartAgainError
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import TABLES, worth_taking_back
-from splitledger.process import live_in
+from splitledger.node.process import live_in
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import NO_OP, encode
 from splitledger.protocol.generations import FIRST_GENERATION, Generation
@@ -38,6 +36,8 @@ from splitledger.storage.records import (
     salvage,
     set_aside,
 )
+from splitledger.system import control_groups
+from splitledger.system.concurrency import Waits
 from splitledger.trunk.log import salvage as salvaging
 from splitledger.trunk.log.archive import Archive, Logged
 from splitledger.trunk.log.salvage import (
@@ -383,6 +383,6 @@ def test_an_idle_node_that_loses_its_files_starts_again(tmp_path: Path, lost: st
             with pytest.raises(filelock.Timeout):
                 filelock.FileLock(state / "lock").acquire(timeout=0)
 
-    with mock.patch("splitledger.process.identity_of", wraps=identity_of) as looks:
+    with mock.patch("splitledger.node.process.identity_of", wraps=identity_of) as looks:
         asyncio.run(asyncio.wait_for(live_in(state, node), 60))
     assert len(starts) == 2

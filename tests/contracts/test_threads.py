@@ -9,8 +9,8 @@ from unittest import mock
 
 import pytest
 
-from splitledger.process import ThreadWorkers
-from splitledger.threads import Threads
+from splitledger.node.process import ThreadWorkers
+from splitledger.system.threads import Threads
 
 
 def test_workers_go_on_if_a_thread_cannot_lower_its_priority() -> None:

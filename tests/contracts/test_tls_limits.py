@@ -12,11 +12,11 @@ from pathlib import Path
 
 import pytest
 
-from splitledger.concurrency import stop
 from splitledger.config.node import split_address
 from splitledger.identity.authorities import Authorities
 from splitledger.protocol.messages import Content, Done, Message
 from splitledger.protocol.ports import Channel, LinkError
+from splitledger.system.concurrency import stop
 from splitledger.transport import channel as channels
 from splitledger.transport.network import TlsNetwork
 from tests.contracts.benches import CLIENT, SERVER, RealBench

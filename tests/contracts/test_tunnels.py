@@ -8,9 +8,9 @@ from unittest import mock
 
 import pytest
 
-from splitledger.concurrency import every, stop
 from splitledger.protocol.messages import Content, Message, OfferTunnel, Tunnel
 from splitledger.protocol.ports import Channel, DeclinedError, Handler, LinkError
+from splitledger.system.concurrency import every, stop
 from splitledger.transport import tunnels
 from splitledger.transport.network import TlsNetwork
 from tests.contracts.benches import RealBench, on_real

@@ -11,11 +11,11 @@ from pathlib import Path
 import psutil
 import pytest
 
-from splitledger.concurrency import every, now_s, stop
 from splitledger.config.limits import Limits
 from splitledger.identity.authorities import Authorities
 from splitledger.protocol.messages import Content, Done, Message, Probe
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError
+from splitledger.system.concurrency import every, now_s, stop
 from splitledger.transport.allowance import Allowance, Way
 from splitledger.transport.network import TlsNetwork
 

@@ -8,13 +8,13 @@ from unittest import mock
 
 import pytest
 
-from splitledger import process
-from splitledger.concurrency import Waits
+from splitledger.node import process
 from splitledger.storage import room
+from splitledger.system.concurrency import Waits
 
 PROGRAM = """
 import contextlib, os, pathlib, sys
-from splitledger.process import say_waiting
+from splitledger.node.process import say_waiting
 
 waiting = pathlib.Path(sys.argv[1], "waiting")
 for words in ["", "a trunk server to accept a step", "free space on its disk"] * 2:

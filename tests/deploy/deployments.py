@@ -14,7 +14,7 @@ from pathlib import Path
 import psutil
 
 from splitledger.config.alliance import load_alliance
-from splitledger.process import dying_with_us
+from splitledger.node.process import dying_with_us
 from tests.clusters import is_alive, wait_until
 from tests.deploy.engine import IMAGE, MOST_FILES, Engine, run
 from tests.repository import ROOT

@@ -13,9 +13,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from splitledger import cli
-from splitledger.concurrency import Signal
 from splitledger.config.node import role_of
 from splitledger.protocol import points
+from splitledger.system.concurrency import Signal
 
 POINTS: tuple[str, ...] = typing.get_args(points.Point)
 

@@ -13,14 +13,13 @@ from torch import nn
 
 from splitledger import Setting, SplitNetwork
 from splitledger.cluster.machine import free_address
-from splitledger.concurrency import Waits, race
 from splitledger.config.job import Job
 from splitledger.config.network import NetworkChoice
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.authorities import Authorities
 from splitledger.learning.network.check import check_network
 from splitledger.learning.trunk import Trunk
-from splitledger.process import ThreadWorkers
+from splitledger.node.process import ThreadWorkers
 from splitledger.protocol.entries import Begin, Retire, encode
 from splitledger.protocol.messages import (
     Activations,
@@ -37,6 +36,7 @@ from splitledger.protocol.ports import DamagedError, DeclinedError, LinkError
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
+from splitledger.system.concurrency import Waits, race
 from splitledger.transport.network import TlsNetwork
 from splitledger.trunk.keeper import ServerPorts
 from splitledger.trunk.server import TrunkServer

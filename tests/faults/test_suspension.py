@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 
 from splitledger.cli import nodes
-from splitledger.concurrency import now_s
 from splitledger.config.node import NodeConfig
+from splitledger.system.concurrency import now_s
 
 
 def test_a_servers_clock_counts_a_suspension(monkeypatch: pytest.MonkeyPatch) -> None:

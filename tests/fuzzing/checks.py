@@ -18,7 +18,6 @@ from splitledger.audit.sources.telling import ImpossibleError, Telling
 from splitledger.audit.verify.histories import check_history
 from splitledger.audit.verify.parts import check_snapshots
 from splitledger.audit.verify.promises import broken_in_a_feed, changes
-from splitledger.memory_files import memory_file
 from splitledger.protocol.entries import (
     TRUNK,
     Entry,
@@ -32,6 +31,7 @@ from splitledger.protocol.entries import (
 )
 from splitledger.protocol.messages import Item
 from splitledger.protocol.ports import HistoryLine
+from splitledger.system.memory_files import memory_file
 from splitledger.trunk.log.archive import Logged
 from tests.fuzzing.frames import JOB, RUN
 from tests.fuzzing.mutation import Mutator

@@ -18,7 +18,6 @@ from unittest import mock
 
 from msgspec import inspect
 
-from splitledger.concurrency import Signal, Waits, first_cause, race
 from splitledger.config.job import Job
 from splitledger.config.policy import Policy
 from splitledger.errors import FatalError
@@ -30,6 +29,7 @@ from splitledger.protocol.ports import LinkError
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles, part_path, settlement_path
 from splitledger.storage.records import SqliteRecords
+from splitledger.system.concurrency import Signal, Waits, first_cause, race
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up

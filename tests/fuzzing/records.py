@@ -12,7 +12,6 @@ from pathlib import Path
 import msgspec
 from msgspec import inspect
 
-from splitledger.concurrency import Waits
 from splitledger.hospital.egress import EgressFile, anchor_path, read_record
 from splitledger.hospital.history_file import HistoryFile, progress_path
 from splitledger.protocol.entries import Entry, Fact, Mark, Part, Retire, concerned, encode
@@ -21,6 +20,7 @@ from splitledger.protocol.state import State
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import BlobFiles, BlobStore, blob_at, blob_path
 from splitledger.storage.records import SqliteRecords, records_path, set_aside
+from splitledger.system.concurrency import Waits
 from tests.fuzzing.frames import JOB, RUN
 from tests.fuzzing.mutation import Mutator
 

@@ -11,7 +11,6 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from splitledger.concurrency import Signal, Waits
 from splitledger.config.files import write_toml
 from splitledger.config.job import Disks, Job
 from splitledger.config.node import load_node
@@ -33,6 +32,7 @@ from splitledger.protocol.models import Scores
 from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import PartFiles, make_folder, settlement_path, with_checksum
 from splitledger.storage.mirror import MirrorFolder
+from splitledger.system.concurrency import Signal, Waits
 
 SITE, SECRET, JOB = "hospital-0", bytes(range(32)), Job(studies=(64,))
 JOB_RECORDS = {

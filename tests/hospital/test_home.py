@@ -5,10 +5,10 @@ from unittest import mock
 
 import pytest
 
-from splitledger.concurrency import Signal, Waits
 from splitledger.hospital.home import HomeServer
 from splitledger.protocol.messages import Follow
 from splitledger.protocol.ports import DeclinedError, LinkError
+from splitledger.system.concurrency import Signal, Waits
 
 
 @pytest.mark.parametrize("turns", range(4))

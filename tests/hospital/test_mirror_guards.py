@@ -5,12 +5,12 @@ from unittest import mock
 
 import pytest
 
-from splitledger.concurrency import Signal, Waits
 from splitledger.config.job import Disks, Job
 from splitledger.config.timing import MIRROR_EVERY_S
 from splitledger.errors import FatalError, StartAgainError
 from splitledger.hospital.mirror import Mirror, Seals, has_finished_job
 from splitledger.hospital.store import Store
+from splitledger.system.concurrency import Signal, Waits
 from tests.protocol.scripts import A
 from tests.simulation.disk import Harm
 from tests.trunk.lone import Lone, alone, started

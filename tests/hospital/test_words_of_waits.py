@@ -3,8 +3,8 @@
 import asyncio
 from unittest import mock
 
-from splitledger.concurrency import Signal, Waits
 from splitledger.hospital.home import HomeServer
+from splitledger.system.concurrency import Signal, Waits
 
 
 def test_measuring_is_not_blamed_on_the_ledger() -> None:

@@ -15,7 +15,7 @@ from pathlib import Path
 import psutil
 
 from splitledger.config.folder import RunFolder
-from splitledger.process import dying_with_us
+from splitledger.node.process import dying_with_us
 from tests.alliance.kits import Kits
 from tests.clusters import wait_until
 from tests.independent.orders import command

@@ -6,8 +6,8 @@ import sys
 from pathlib import Path
 
 from splitledger.cluster.launcher import Cluster, launch
-from splitledger.concurrency import now_s, race
 from splitledger.errors import FatalError
+from splitledger.system.concurrency import now_s, race
 from tests.independent.evidence import role_of
 from tests.independent.orders import give
 

@@ -22,7 +22,7 @@ import msgspec
 import psutil
 
 from splitledger.cluster import disks
-from splitledger.process import dying_with_us
+from splitledger.node.process import dying_with_us
 from tests.alliance.kits import Kits
 from tests.clusters import SPLITLEDGER, is_alive, wait_until
 

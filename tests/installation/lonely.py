@@ -11,7 +11,6 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from splitledger.concurrency import Waits
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import MEMBERS
@@ -46,6 +45,7 @@ from splitledger.protocol.ports import LinkError
 from splitledger.protocol.queue import Queued
 from splitledger.protocol.roster import Place, Roster
 from splitledger.storage.files import make_folder
+from splitledger.system.concurrency import Waits
 from tests.clusters import write_job
 
 SITE, SERVERS = "hospital-0", ("trunk-0", "trunk-1", "trunk-2", "trunk-3")

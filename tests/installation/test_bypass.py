@@ -6,10 +6,10 @@ import socket
 
 import pytest
 
-from splitledger.concurrency import race
 from splitledger.protocol.messages import Done, Inspect
 from splitledger.protocol.ports import LinkError
 from splitledger.protocol.release import QUEUE
+from splitledger.system.concurrency import race
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.tunnels import keep_offering
 from tests.alliance.test_revoking import Alliance

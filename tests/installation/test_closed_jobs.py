@@ -8,12 +8,10 @@ from unittest import mock
 import msgspec
 import pytest
 
-from splitledger.concurrency import Waits, race
 from splitledger.config.timing import PLACE_S, REFILL_TURN_S
 from splitledger.errors import FatalError
 from splitledger.jobs import duties, lifecycle, reopen_requests
 from splitledger.operations.operator import Operator
-from splitledger.outcomes import DESCRIPTOR, Flag, Notes, is_raised, tell_parent
 from splitledger.protocol.generations import Generation
 from splitledger.protocol.ports import LinkError
 from splitledger.protocol.steps import Blob, digest
@@ -21,6 +19,8 @@ from splitledger.results import trunks
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import make_folder
 from splitledger.storage.records import SqliteRecords
+from splitledger.system.concurrency import Waits, race
+from splitledger.system.outcomes import DESCRIPTOR, Flag, Notes, is_raised, tell_parent
 from splitledger.trunk import process
 from splitledger.trunk.share import Share
 from tests.installation.lonely import alliance, lonely, played

@@ -25,7 +25,6 @@ from splitledger.jobs import commands, duties, leaving
 from splitledger.jobs import site as sites
 from splitledger.jobs.contacts import Contacts
 from splitledger.jobs.queue_replica import QueueReplica
-from splitledger.outcomes import Outcome, outcome_of
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import Joined, encode
 from splitledger.protocol.notices import (
@@ -39,6 +38,7 @@ from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.signatures import Signer
 from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import make_folder
+from splitledger.system.outcomes import Outcome, outcome_of
 from tests.installation.lonely import SERVERS, SITE, Lonelies, alliance, lonely, played, ready
 
 __all__ = ["alliance", "lonely"]  # fixtures

@@ -8,7 +8,6 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from splitledger.concurrency import Waits
 from splitledger.jobs import lifecycle
 from splitledger.jobs.queue_follower import MOST_HELD, QueueFollower
 from splitledger.protocol.alliance import Alliance
@@ -18,6 +17,7 @@ from splitledger.protocol.notices import Answer, Close, Kept, Offer, Open
 from splitledger.protocol.queue import Queued
 from splitledger.protocol.turns import ARCHIVED, labelled
 from splitledger.storage.queue_log import Bookmark
+from splitledger.system.concurrency import Waits
 from tests.installation.lonely import SITE, Lonelies, alliance, lonely, played
 from tests.installation.served import Served
 from tests.installation.test_lifecycle import training

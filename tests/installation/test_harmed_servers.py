@@ -15,10 +15,10 @@ from pathlib import Path
 import pytest
 
 from splitledger.audit.log import longest_copy
-from splitledger.concurrency import Waits, race
 from splitledger.config.folder import RunFolder
 from splitledger.protocol.entries import NO_OP
 from splitledger.storage.ownership import own_records, server_of, written_in
+from splitledger.system.concurrency import Waits, race
 from splitledger.trunk.log.archive import Archive
 from tests.clusters import splitledger, wait_until
 from tests.contracts.test_harmed_files import HARMS, SCRAPS

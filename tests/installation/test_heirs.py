@@ -10,7 +10,6 @@ import pytest
 from msgspec.structs import replace
 
 from splitledger.cli.results.studies import held_out
-from splitledger.concurrency import Waits, now_s, race
 from splitledger.config.folder import OPERATOR
 from splitledger.config.job import Data
 from splitledger.data import sides
@@ -30,6 +29,7 @@ from splitledger.protocol.queue import Queued
 from splitledger.protocol.steps import Blob, private_digest
 from splitledger.storage.blobs import blob_folder
 from splitledger.storage.files import make_folder, part_path
+from splitledger.system.concurrency import Waits, now_s, race
 from tests.installation.lonely import SITE, Lonelies, Lonely, alliance, lonely, node, played
 
 __all__ = ["alliance", "lonely", "node"]  # fixtures

@@ -17,10 +17,10 @@ from splitledger.errors import FatalError
 from splitledger.jobs import site as sites
 from splitledger.jobs.duties import Duty
 from splitledger.learning import numerics
-from splitledger.outcomes import Outcome
 from splitledger.protocol.entries import Evaluation
 from splitledger.results.evaluation import command
 from splitledger.results.trunks import OverTheWire
+from splitledger.system.outcomes import Outcome
 from tests.alliance.kits import Kits
 from tests.clusters import SPLITLEDGER
 from tests.installation.test_consent import FOUNDER, Site, alliance, site

@@ -9,7 +9,7 @@ import pytest
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import MEMBERS
 from splitledger.identity.credentials import Credentials
-from splitledger.process import waiting_for
+from splitledger.node.process import waiting_for
 from tests.clusters import splitledger, wait_until
 from tests.installation.served import OWN_NETWORK, Served
 

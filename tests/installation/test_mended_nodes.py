@@ -7,15 +7,15 @@ from unittest import mock
 
 import pytest
 
-from splitledger.concurrency import race
 from splitledger.jobs import children, duties
 from splitledger.protocol.notices import ServerReport, SiteReport
+from splitledger.system.concurrency import race
 from tests.installation.lonely import SITE, alliance, lonely, played
 from tests.installation.test_server import server_of
 
 __all__ = ["alliance", "lonely"]  # fixtures
 
-RESTS = "from splitledger.outcomes import *; tell_parent(Flag.RESTING); "
+RESTS = "from splitledger.system.outcomes import *; tell_parent(Flag.RESTING); "
 
 
 @pytest.fixture

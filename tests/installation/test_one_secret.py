@@ -14,9 +14,9 @@ from splitledger.jobs import commands, consent, duties
 from splitledger.jobs import site as sites
 from splitledger.jobs.contacts import Contacts
 from splitledger.jobs.duties import Duty
-from splitledger.outcomes import Outcome, outcome_of
 from splitledger.protocol.notices import Notice, Serving
 from splitledger.storage.queue_log import notices_in
+from splitledger.system.outcomes import Outcome, outcome_of
 from tests.installation.lonely import SITE, Lonelies, Lonely, alliance, extend, lonely, played
 
 __all__ = ["alliance", "lonely"]  # fixtures

@@ -7,7 +7,6 @@ from unittest import mock
 
 import pytest
 
-from splitledger.concurrency import Waits
 from splitledger.errors import FatalError
 from splitledger.jobs.queue_follower import QueueFollower
 from splitledger.operations.recovery import _require_one_queue
@@ -25,6 +24,7 @@ from splitledger.protocol.ports import LinkError
 from splitledger.protocol.release import QUEUE
 from splitledger.protocol.turns import TRIMMED, labelled
 from splitledger.storage.queue_log import Bookmark
+from splitledger.system.concurrency import Waits
 from tests.notices import FIRST, notice
 from tests.protocol.test_queue import queue_of, unfounded
 from tests.simulation.queues.servers import FakeCopy

@@ -9,7 +9,7 @@ from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials
-from splitledger.process import dying_with_us
+from splitledger.node.process import dying_with_us
 from tests.alliance.kits import Kits, days_ago
 from tests.clusters import SPLITLEDGER, splitledger, wait_until
 from tests.installation.served import OWN_NETWORK, Served

@@ -6,7 +6,6 @@ from unittest import mock
 
 import pytest
 
-from splitledger.concurrency import now_s, stop
 from splitledger.config.folder import load_kit
 from splitledger.config.timing import KEEPALIVE_S, REST_AFTER_S, REST_TICK_S, timing
 from splitledger.console.web.watch import Watch
@@ -14,6 +13,7 @@ from splitledger.jobs import duties
 from splitledger.ledger.member import calls, process
 from splitledger.protocol.messages import Addresses
 from splitledger.protocol.release import QUEUE
+from splitledger.system.concurrency import now_s, stop
 from splitledger.transport import resting, tunnels
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.resting import doze, is_resting, may_rest, stir

@@ -10,12 +10,12 @@ from unittest import mock
 
 import pytest
 
-from splitledger.concurrency import now_s
 from splitledger.identity import authorities
 from splitledger.protocol.messages import Departures, Done
 from splitledger.protocol.ports import LinkError
 from splitledger.protocol.sightings import Roll, Sightings, has_stopped
 from splitledger.storage.roll import read_roll, write_roll
+from splitledger.system.concurrency import now_s
 from splitledger.transport import door as doors
 from splitledger.transport import visits
 from splitledger.transport.tls import Tls

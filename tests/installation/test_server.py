@@ -10,7 +10,6 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from splitledger.concurrency import Waits
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.node import NodeConfig
@@ -43,6 +42,7 @@ from splitledger.storage import queue_log
 from splitledger.storage.files import make_folder
 from splitledger.storage.ownership import own_records
 from splitledger.storage.records import records_path
+from splitledger.system.concurrency import Waits
 from splitledger.trunk.share import Closing, Share
 from tests.installation.lonely import (
     SERVERS,

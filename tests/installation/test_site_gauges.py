@@ -6,10 +6,10 @@ import os
 from pathlib import Path
 from unittest.mock import Mock
 
-from splitledger.concurrency import Waits
 from splitledger.config.job import Job
 from splitledger.hospital.gauges import add_progress, of_the_site
 from splitledger.jobs.site_gauges import SiteGauges
+from splitledger.system.concurrency import Waits
 from tests.console.test_live import values
 
 SITE, TRUST = "hospital-0", Mock(own=Mock(expires=datetime.datetime.now(datetime.UTC)))

@@ -7,7 +7,6 @@ from unittest import mock
 
 import pytest
 
-from splitledger.concurrency import Waits
 from splitledger.jobs.queue_follower import QueueFollower
 from splitledger.protocol.alliance import Alliance, Record
 from splitledger.protocol.entries import encode
@@ -18,6 +17,7 @@ from splitledger.protocol.ports import LinkError, OtherReleaseError
 from splitledger.protocol.release import QUEUE, WIRE
 from splitledger.protocol.turns import labelled
 from splitledger.storage.queue_log import Bookmark
+from splitledger.system.concurrency import Waits
 from tests.installation.test_queue_follower import sign_of
 from tests.notices import FIRST, notice
 from tests.protocol.test_queue import queue_of, unfounded

@@ -16,9 +16,9 @@ from splitledger.identity.authorities import Authorities
 from splitledger.jobs import duties
 from splitledger.jobs import site as sites
 from splitledger.jobs.contacts import Contacts
-from splitledger.outcomes import Outcome
 from splitledger.protocol.notices import Serving
 from splitledger.storage.queue_log import notices_in
+from splitledger.system.outcomes import Outcome
 from tests.installation.lonely import SITE, Lonely, alliance, extend, played
 from tests.installation.test_duties import SIGNER, fenced_by
 

@@ -7,7 +7,6 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from splitledger.concurrency import Waits
 from splitledger.config.folder import OPERATOR
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
@@ -21,6 +20,7 @@ from splitledger.protocol.notices import Offer, SiteReport
 from splitledger.protocol.queue import CANCELLED
 from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import part_path
+from splitledger.system.concurrency import Waits
 from tests.installation.lonely import SITE, Lonely, alliance, lonely, node, played
 
 __all__ = ["alliance", "lonely", "node"]  # fixtures

@@ -8,7 +8,6 @@ import msgspec
 import pytest
 
 from splitledger.audit.disks import read_hospital
-from splitledger.concurrency import Waits, race
 from splitledger.config.folder import OPERATOR
 from splitledger.config.policy import Policy
 from splitledger.config.zones import Zones
@@ -25,7 +24,6 @@ from splitledger.jobs.contacts import Contacts
 from splitledger.jobs.folders import mirror_of
 from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.jobs.start import JobEndedError
-from splitledger.outcomes import Outcome
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import Add, Filed, Part, Retired, encode
 from splitledger.protocol.messages import Item
@@ -34,6 +32,8 @@ from splitledger.protocol.queue import CANCELLED
 from splitledger.protocol.steps import Step, StepId, private_digest
 from splitledger.storage.files import make_folder, part_path
 from splitledger.storage.records import RecordReader
+from splitledger.system.concurrency import Waits, race
+from splitledger.system.outcomes import Outcome
 from splitledger.trunk.server import TrunkServer
 from splitledger.trunk.share import Share
 from tests.installation.lonely import SERVERS, SITE, alliance, lonely, node, played, ready

@@ -5,10 +5,10 @@ import itertools
 from collections.abc import Callable, Iterable
 from unittest import mock
 
-from splitledger.concurrency import Waits
 from splitledger.jobs import lifecycle
 from splitledger.protocol.job_life import Memory
 from splitledger.protocol.notices import Close
+from splitledger.system.concurrency import Waits
 
 LOOK_S = 2
 

@@ -7,13 +7,13 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from splitledger import crashes
 from splitledger.config.job import Job
 from splitledger.config.network import NetworkChoice
 from splitledger.config.numerics import Numerics
 from splitledger.errors import BadInputError
 from splitledger.learning.network.user_code import code_digest
-from splitledger.process import CHECKED_CODE
+from splitledger.node import crashes
+from splitledger.node.process import CHECKED_CODE
 from splitledger.protocol.entries import TRUNK
 
 CODE = """

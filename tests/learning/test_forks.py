@@ -11,17 +11,17 @@ import pytest
 from torch import Tensor, nn
 
 from splitledger import Setting, SplitNetwork
-from splitledger.buffers import aligned_buffer
-from splitledger.concurrency import race
 from splitledger.config.job import Job
 from splitledger.config.network import NetworkChoice
 from splitledger.config.numerics import Numerics
 from splitledger.errors import is_passing
 from splitledger.learning.network.building import network_of
 from splitledger.learning.trunk import Trunk
-from splitledger.process import ThreadWorkers
+from splitledger.node.process import ThreadWorkers
 from splitledger.protocol.models import ModelError, NonFiniteError, RoundFacts, TrunkModel
 from splitledger.protocol.steps import digest
+from splitledger.system.buffers import aligned_buffer
+from splitledger.system.concurrency import race
 from splitledger.trunk.calls import AwaitedWorkers
 from splitledger.trunk.forks import ForkedTrunk
 from tests.clusters import wait_until

@@ -11,7 +11,6 @@ import torch
 from msgspec.structs import replace
 from torch import nn
 
-from splitledger.buffers import aligned_buffer
 from splitledger.config.job import Job
 from splitledger.config.network import NetworkChoice
 from splitledger.config.versions import FIRST, NEWEST, SECOND, THIRD
@@ -23,6 +22,7 @@ from splitledger.learning.tensors import decode, encode, is_missing
 from splitledger.learning.trunk import Trunk
 from splitledger.learning.wire import wire_of
 from splitledger.protocol.models import NonFiniteError
+from splitledger.system.buffers import aligned_buffer
 from tests.learning import beside_the_cut
 from tests.learning.beside_the_cut import BOTTOMS, TRUNKS
 

@@ -12,9 +12,9 @@ from pathlib import Path
 
 import psutil
 
-from splitledger.concurrency import now_s
 from splitledger.ledger.member.process import LONGEST_RAFT_LOG
 from splitledger.protocol.ports import LedgerUnavailableError
+from splitledger.system.concurrency import now_s
 from tests.ledger.rig import MEMBERS, A, B, Rig, running_rig, until
 from tests.ledger.test_client import append, trim
 

@@ -17,13 +17,13 @@ import aiohttp
 import msgspec
 import psutil
 
-from splitledger.concurrency import stop
 from splitledger.config.node import Member, NodeConfig
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import Credentials
 from splitledger.ledger.client import EtcdLedger
 from splitledger.ledger.gateway import Gateway, MemberError, Peer, open_session
 from splitledger.protocol.ports import LedgerUnavailableError
+from splitledger.system.concurrency import stop
 from tests.clusters import is_alive
 
 MEMBERS = A, B, C, D = ["ledger-0", "ledger-1", "ledger-2", "ledger-3"]

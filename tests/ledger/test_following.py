@@ -9,7 +9,6 @@ from unittest import mock
 import msgspec
 import pytest
 
-from splitledger.concurrency import Signal, now_s
 from splitledger.config.job import MEMBERS
 from splitledger.config.node import Member
 from splitledger.ledger import layout
@@ -30,6 +29,7 @@ from splitledger.ledger.gateway import (
     Watch,
 )
 from splitledger.protocol.ports import LedgerBehindError, LedgerSpoiltError, LedgerUnavailableError
+from splitledger.system.concurrency import Signal, now_s
 from tests.simulation.world import Process, World
 
 

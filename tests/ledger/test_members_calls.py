@@ -8,7 +8,6 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from splitledger.concurrency import now_s, race
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import load_kit
 from splitledger.config.node import NodeConfig
@@ -17,6 +16,7 @@ from splitledger.ledger.member.checking_in import CheckingIn
 from splitledger.protocol.messages import Addresses, CheckIn
 from splitledger.protocol.ports import LinkError
 from splitledger.protocol.release import QUEUE, job_in
+from splitledger.system.concurrency import now_s, race
 from tests.installation.lonely import Lonelies, alliance, lonely
 from tests.trunk.lone import alone, started
 

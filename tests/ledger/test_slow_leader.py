@@ -8,10 +8,10 @@ from unittest import mock
 
 import pytest
 
-from splitledger.concurrency import now_s, stop
 from splitledger.ledger.gateway import Syncs
 from splitledger.ledger.member import slow_leader
 from splitledger.ledger.member.slow_leader import is_far_slower, keep_relieving, until_out_of_reach
+from splitledger.system.concurrency import now_s, stop
 from tests.ledger.rig import MEMBERS, running_rig, waited
 from tests.trunk.lone import Lone, alone, started
 

@@ -9,9 +9,9 @@ from pathlib import Path
 
 import msgspec
 
-from splitledger.concurrency import race
 from splitledger.config.node import split_address
 from splitledger.config.timing import MEMBER_ANSWER_S, MEMBER_WRITE_S
+from splitledger.system.concurrency import race
 from tests.ledger.rig import MEMBERS, RUN_MEMBER, A, B, C, D, Rig, idle_rig, until, waited
 
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.ledger.client import EtcdLedger
-from splitledger.process import waiting_for
+from splitledger.node.process import waiting_for
 from splitledger.protocol.entries import NO_OP
 from splitledger.protocol.ports import LedgerUnavailableError
 from tests.alliance.kits import Kits

@@ -13,12 +13,12 @@ import msgspec
 import psutil
 import pytest
 
-from splitledger.concurrency import now_s, stop
 from splitledger.config.node import split_address
 from splitledger.ledger import layout
 from splitledger.ledger.gateway import Gateway, MemberError
 from splitledger.ledger.member import etcd, member_ids
 from splitledger.protocol.generations import AWAITED_RECOVERY
+from splitledger.system.concurrency import now_s, stop
 from tests.clusters import is_alive
 from tests.ledger.rig import (
     MEMBERS,

@@ -8,7 +8,6 @@ from unittest import mock
 
 import pytest
 
-from splitledger.concurrency import Waits, race
 from splitledger.errors import FatalError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.revocations import Revocations
@@ -23,6 +22,7 @@ from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.release import QUEUE
 from splitledger.storage.ownership import own_records
 from splitledger.storage.queue_log import Bookmark
+from splitledger.system.concurrency import Waits, race
 from splitledger.trunk.log.archive import Archive
 from tests.installation.test_queue_follower import TRUE, trimmed_with, unfounded
 from tests.simulation.queues.servers import FakeCopy

@@ -8,11 +8,11 @@ from unittest import mock
 
 import pytest
 
-from splitledger.concurrency import race
 from splitledger.identity import revocations
 from splitledger.identity.authorities import Authorities
 from splitledger.ledger.gateway import Gateway, MemberError
 from splitledger.ledger.member import process
+from splitledger.system.concurrency import race
 from splitledger.transport.trust import Trust
 from tests.ledger.rig import A, B, C, idle_rig, waited
 

@@ -13,9 +13,9 @@ from pathlib import Path
 
 import psutil
 
-from splitledger.concurrency import stop
 from splitledger.ledger.client import EtcdLedger
 from splitledger.protocol.ports import LedgerUnavailableError
+from splitledger.system.concurrency import stop
 from tests.ledger.measure import load
 from tests.ledger.rig import MEMBERS, running_rig
 

@@ -89,7 +89,7 @@ SCOPES = {
     "trunk/replicas/repair.py": Scope(SERVER),
     "storage/blobs.py": Scope(BLOBS),
     "storage/files.py": Scope(BLOBS, only=("write_durably",)),
-    "whole_files.py": Scope(BLOBS, only=("sync_folder", "make_folder")),
+    "system/whole_files.py": Scope(BLOBS, only=("sync_folder", "make_folder")),
     "storage/mirror.py": Scope(MIRROR),
     "hospital/copies.py": Scope(["tests/hospital", *MIRROR]),
     "hospital/egress.py": Scope(["tests/boundary/test_outlet.py"]),

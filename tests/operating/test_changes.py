@@ -8,13 +8,13 @@ from pathlib import Path
 import pytest
 
 from splitledger.cluster.launcher import Cluster, launch
-from splitledger.concurrency import Waits
 from splitledger.config.folder import RunFolder
 from splitledger.config.timing import timing
 from splitledger.errors import FatalError
+from splitledger.node.process import waiting_path
 from splitledger.operations import orders
-from splitledger.process import waiting_path
 from splitledger.protocol.messages import Status
+from splitledger.system.concurrency import Waits
 from tests.clusters import Run, consent_to_pruning, splitledger, wait_until, write_job
 
 QUICK_ROUNDS = "[training]\nround_steps = 1"  # so that there is history to prune

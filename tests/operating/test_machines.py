@@ -7,7 +7,7 @@ import signal
 from pathlib import Path
 
 from splitledger.config.folder import RunFolder
-from splitledger.process import waiting_for
+from splitledger.node.process import waiting_for
 from tests.alliance.kits import Kits
 from tests.clusters import splitledger, wait_until
 

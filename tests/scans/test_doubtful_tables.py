@@ -21,6 +21,7 @@ from splitledger.data.opening import open_unchanged
 from splitledger.data.own_studies import OwnStudies, require_understood
 from splitledger.data.sides import Past
 from splitledger.data.split import Relations
+from splitledger.data.study import Study
 from splitledger.data.variables import values_of
 from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError
@@ -361,7 +362,7 @@ def test_the_draw_parts_no_two_spellings_of_a_patient(spellings, place):
     for number in range(80):
         given, name = spellings.split()[number % 2].format(1 + number // 2), str(number)
         cell, header = (given, "") if place == "cell" else ("", given)
-        studies.append(sources.Study(name, np.zeros(1), None, Mock(), None, cell))
+        studies.append(Study(name, np.zeros(1), None, Mock(), None, cell))
         ids = patients.digest_in(3, header), None, None, *patients.alike(header)
         known[name] = Known(name.encode(), name.encode(), *ids)
     division = Relations(studies, known, 3, Past()).divide(0.5, Past())

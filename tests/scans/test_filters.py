@@ -7,6 +7,7 @@ import pytest
 
 from splitledger.config.scans import scans_named
 from splitledger.data import sources
+from splitledger.data.study import Study
 from splitledger.errors import BadInputError
 from splitledger.learning.tasks.findings import Findings
 from splitledger.results import describing
@@ -30,7 +31,7 @@ def scans_with(home: Path, keys: str, table: str = TABLE):
     return scans_named(str(home / "scans.toml"), None)
 
 
-def listed(home: Path, keys: str, table: str = TABLE) -> list[sources.Study]:
+def listed(home: Path, keys: str, table: str = TABLE) -> list[Study]:
     wanted = sources.Wanted(FINDINGS, Findings(), (1, 8, 8))
     listing = sources.list_folder(scans_with(home, keys, table), wanted)
     assert not listing.problems

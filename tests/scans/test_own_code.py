@@ -20,12 +20,12 @@ from splitledger.config.job import Data, Job
 from splitledger.config.network import NetworkChoice
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
-from splitledger.crashes import in_child
 from splitledger.data.own_datasets import datasets
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning.network import approval, own_files
 from splitledger.learning.network.lacking_files import listing_files
 from splitledger.learning.network.user_code import code_digest, load_function
+from splitledger.node.crashes import in_child
 from splitledger.protocol.entries import Begin
 from splitledger.results import export
 from splitledger.results.export import export_warning

@@ -15,11 +15,11 @@ from collections.abc import Callable, Hashable, Sequence
 
 from blake3 import blake3
 
-from splitledger.concurrency import Waits
 from splitledger.protocol.models import Allocate, Buffer
 from splitledger.protocol.ports import DamagedError, Row
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import Draft
+from splitledger.system.concurrency import Waits
 from tests.simulation.world import Process, World, wake
 
 

@@ -16,12 +16,12 @@ from typing import NamedTuple
 
 import pytest
 
-from splitledger.concurrency import now_s
 from splitledger.config.chosen import Chosen
 from splitledger.config.job import USUAL_BATCH_SIZE, Job
 from splitledger.protocol import chunks
 from splitledger.protocol.messages import Message, Store
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
+from splitledger.system.concurrency import now_s
 from splitledger.trunk.aggregation import states, sums
 from splitledger.trunk.aggregation.rounds import Rounds
 from splitledger.trunk.hashing import digest_by_chunks

@@ -10,7 +10,6 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import Waits, first_cause, now_s
 from splitledger.config.job import MEMBERS
 from splitledger.config.limits import Limits
 from splitledger.config.policy import Policy
@@ -23,6 +22,7 @@ from splitledger.protocol.entries import Begin
 from splitledger.protocol.models import Scores
 from splitledger.protocol.ports import Args, DamagedError, Departure, HistoryLine, R
 from splitledger.storage.blobs import BlobStore
+from splitledger.system.concurrency import Waits, first_cause, now_s
 from splitledger.trunk.keeper import Closing, ServerPorts
 from splitledger.trunk.server import TrunkServer
 from tests.signing import AUTHORITY, secret_of, voucher_of

@@ -19,7 +19,6 @@ from unittest import mock
 import msgspec
 from aiohttp import ClientTimeout, web
 
-from splitledger.concurrency import first_cause
 from splitledger.config import node
 from splitledger.config.job import MEMBERS
 from splitledger.config.zones import NO_ZONES
@@ -28,6 +27,7 @@ from splitledger.ledger.member import disk, etcd, process, recovery_endpoint, st
 from splitledger.ledger.member.rules import Copy
 from splitledger.protocol.generations import FIRST_GENERATION
 from splitledger.protocol.ports import DamagedError
+from splitledger.system.concurrency import first_cause
 from tests.simulation.ledger import FakeGateway
 from tests.simulation.oracle import RUN
 from tests.simulation.raft import Drive, Etcd, Folder, Log

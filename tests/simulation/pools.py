@@ -8,9 +8,9 @@ import asyncio
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
-from splitledger.concurrency import Signal, both, race
 from splitledger.protocol import pieces
 from splitledger.protocol.ports import LinkError
+from splitledger.system.concurrency import Signal, both, race
 from tests.simulation.pieces import HEAD_BYTES, Piece
 from tests.simulation.world import World
 

@@ -11,7 +11,6 @@ import itertools
 from pathlib import Path
 from types import SimpleNamespace
 
-from splitledger.concurrency import now_s, race
 from splitledger.config.job import MEMBERS
 from splitledger.config.timing import CORE_REVOCATIONS_EVERY_S, HOSPITAL_REVOCATIONS_EVERY_S
 from splitledger.errors import FatalError
@@ -23,6 +22,7 @@ from splitledger.protocol import switching
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.release import Release
 from splitledger.protocol.sightings import Sightings, latest
+from splitledger.system.concurrency import now_s, race
 from tests.signing import key_of
 from tests.simulation.world import Process, World
 

@@ -8,11 +8,11 @@ import collections
 
 import pytest
 
-from splitledger.concurrency import Waits, now_s
 from splitledger.config.job import Job
 from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.scoring import Scorer
 from splitledger.hospital.settling import Settler
+from splitledger.system.concurrency import Waits, now_s
 from tests.simulation.model import HospitalHashes
 from tests.simulation.test_recoveries import run_for
 from tests.simulation.test_snapshot_losses import serving

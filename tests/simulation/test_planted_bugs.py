@@ -16,7 +16,6 @@ from typing import Any
 import msgspec
 import pytest
 
-from splitledger.concurrency import Waits
 from splitledger.errors import LostPartError
 from splitledger.hospital.copies import SealedFiles
 from splitledger.hospital.history import History
@@ -41,6 +40,7 @@ from splitledger.protocol.rounds import by_first_of_shard
 from splitledger.protocol.state import State
 from splitledger.protocol.timetable import Timetable
 from splitledger.storage.blobs import BlobStore
+from splitledger.system.concurrency import Waits
 from splitledger.trunk.aggregation import sums
 from splitledger.trunk.aggregation.snapshots import Snapshots
 from splitledger.trunk.aggregation.sums import Sums

@@ -6,13 +6,13 @@ from collections.abc import Iterator
 
 import pytest
 
-from splitledger.concurrency import now_s
 from splitledger.config.job import Job
 from splitledger.config.versions import FIRST, NEWEST
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.protocol.entries import Mark, encode
 from splitledger.protocol.messages import Departures
 from splitledger.protocol.sightings import Roll, Sightings
+from splitledger.system.concurrency import now_s
 from splitledger.trunk.coordination.attendance import Attendance
 from tests.simulation.machines import Alliance, Machine
 from tests.simulation.members import Member

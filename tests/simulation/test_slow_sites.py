@@ -8,13 +8,13 @@ from collections.abc import Callable, Iterator
 
 import pytest
 
-from splitledger.concurrency import now_s
 from splitledger.config.job import Job
 from splitledger.hospital.boundary import Exchange
 from splitledger.protocol.entries import Retire, encode
 from splitledger.protocol.messages import ActivationGradient, Ask, Redirect
 from splitledger.protocol.models import TrunkPass
 from splitledger.protocol.ports import DeclinedError
+from splitledger.system.concurrency import now_s
 from splitledger.trunk.passes.admission import Granted
 from splitledger.trunk.passes.computing import Computing
 from tests.signing import signing_by_hashes

@@ -7,11 +7,11 @@ from typing import NamedTuple
 
 import pytest
 
-from splitledger.concurrency import now_s
 from splitledger.config.job import Job
 from splitledger.hospital.boundary import Exchange, Outlet
 from splitledger.hospital.lanes import Way
 from splitledger.protocol.messages import Activations
+from splitledger.system.concurrency import now_s
 from tests.simulation.test_scheduling import training
 
 ROUND_TRIP_S = 0.02  # of the simulated links

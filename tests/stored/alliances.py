@@ -19,7 +19,7 @@ from typing import Any
 import tomli_w
 
 from splitledger.cluster.machine import free_addresses
-from splitledger.process import dying_with_us
+from splitledger.node.process import dying_with_us
 from tests.clusters import wait_until
 from tests.stored.folders import SITES, Asker
 

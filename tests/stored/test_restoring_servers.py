@@ -7,13 +7,13 @@ from pathlib import Path
 
 import pytest
 
-from splitledger.concurrency import Waits
 from splitledger.config.folder import load_kit
 from splitledger.errors import BadInputError
 from splitledger.hospital import rewinding
 from splitledger.hospital.keeping import records_of
 from splitledger.hospital.store import REWOUND, STARTS
 from splitledger.storage import files
+from splitledger.system.concurrency import Waits
 from tests.clusters import wait_until
 from tests.stored import projects
 from tests.stored.alliances import MEMBERS, SERVERS, Alliance

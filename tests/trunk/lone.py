@@ -13,7 +13,6 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from typing import Any
 from unittest import mock
 
-from splitledger.concurrency import Signal, Waits
 from splitledger.config.job import Job
 from splitledger.protocol.chunks import CHUNK_BYTES, after_first_chunk
 from splitledger.protocol.entries import Begin, Entry, Join, encode
@@ -32,6 +31,7 @@ from splitledger.protocol.messages import (
 from splitledger.protocol.ports import LedgerUnavailableError, LinkError, TrimmedError
 from splitledger.protocol.steps import Blob, first_chain_hash, next_chain_hash
 from splitledger.storage.blobs import BlobStore
+from splitledger.system.concurrency import Signal, Waits
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers

@@ -12,7 +12,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from splitledger.concurrency import Waits, every, stop
 from splitledger.config.job import Job
 from splitledger.config.timing import REMAKE_S, RETRY_S
 from splitledger.config.versions import NEWEST, THIRD
@@ -27,6 +26,7 @@ from splitledger.protocol.models import ModelError, NonFiniteError
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
 from splitledger.protocol.steps import Blob, digest
+from splitledger.system.concurrency import Waits, every, stop
 from splitledger.trunk import shared_memory
 from splitledger.trunk.aggregation.checks import Check
 from splitledger.trunk.aggregation.rounds import Rounds

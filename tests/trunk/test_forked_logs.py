@@ -7,12 +7,12 @@ from unittest import mock
 
 import pytest
 
-from splitledger.concurrency import stop
 from splitledger.config.versions import NEWEST, SECOND
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import NO_OP, Mark, Pause
 from splitledger.protocol.messages import Attach, Health, Heartbeat
 from splitledger.protocol.ports import DeclinedError
+from splitledger.system.concurrency import stop
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.coordination.attendance import Attendance
 from splitledger.trunk.log.comparing import BlankedLogError, judge

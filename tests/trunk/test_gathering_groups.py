@@ -3,7 +3,6 @@
 import asyncio
 from unittest import mock
 
-from splitledger.concurrency import now_s
 from splitledger.protocol.entries import (
     GroupCommit,
     Refuse,
@@ -16,6 +15,7 @@ from splitledger.protocol.lease import Lease
 from splitledger.protocol.messages import Submission
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.steps import Blob, Step, digest
+from splitledger.system.concurrency import now_s
 from splitledger.trunk.passes.gathering import Member
 from splitledger.trunk.passes.groups import GROWING_BYTES_S, Groups
 from splitledger.trunk.passes.proposals import Proposals

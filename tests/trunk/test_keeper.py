@@ -7,12 +7,12 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from splitledger.concurrency import stop
 from splitledger.config.timing import CLOSED_IDLE_S, CLOSED_WRITE_S, OPENING_S
 from splitledger.protocol.entries import Retire
 from splitledger.protocol.messages import AskSnapshots, Fetch, FetchLog, Inspect, Message
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.steps import Blob, digest
+from splitledger.system.concurrency import stop
 from splitledger.trunk.keeper import Closing, Keeper, ServerPorts
 from splitledger.trunk.log.archive import Archive
 from tests.protocol.scripts import A

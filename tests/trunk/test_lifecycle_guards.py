@@ -3,13 +3,13 @@
 import asyncio
 from unittest import mock
 
-from splitledger.concurrency import Waits
 from splitledger.config.timing import USUAL_LEASE_S, timing
 from splitledger.protocol.budget import Budget
 from splitledger.protocol.entries import Add, Drain, Retire
 from splitledger.protocol.messages import Health, Heartbeat, Inspect
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import Blob, digest
+from splitledger.system.concurrency import Waits
 from splitledger.trunk.membership.lifecycle import Lifecycle
 from splitledger.trunk.status import Inspection
 from tests.protocol.scripts import step

@@ -9,7 +9,6 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from splitledger.concurrency import now_s, stop
 from splitledger.config.timing import (
     ANSWER_S,
     FLUSH_S,
@@ -57,6 +56,7 @@ from splitledger.protocol.ports import (
     LinkError,
     TrimmedError,
 )
+from splitledger.system.concurrency import now_s, stop
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.coordination.attendance import Attendance
 from splitledger.trunk.coordination.coordinator import Coordinator

@@ -5,12 +5,12 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
-from splitledger.concurrency import now_s
 from splitledger.config.timing import SLOW_S
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import Drain
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.steps import Blob, digest
+from splitledger.system.concurrency import now_s
 from tests.trunk.lone import JOB, T0, T1, T2, T3, T4, TERMS, Lone, alone, encoded, started
 
 DATA = b"some numbers"

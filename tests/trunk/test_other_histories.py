@@ -7,11 +7,11 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from splitledger.concurrency import Waits
 from splitledger.protocol import messages
 from splitledger.protocol.entries import NO_OP, Mark, Pause, Prune, Retire
 from splitledger.protocol.ports import LinkError
 from splitledger.protocol.steps import Blob, digest
+from splitledger.system.concurrency import Waits
 from splitledger.trunk.keeper import Closing, Keeper, ServerPorts
 from splitledger.trunk.log.archive import Archive
 from tests.simulation.network import FakeNetwork, Wires

@@ -6,12 +6,12 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from splitledger.concurrency import Waits, race
 from splitledger.config.job import Job
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import NO_OP, Admit, Begin, Mark
 from splitledger.protocol.messages import Health, Heartbeat
 from splitledger.protocol.ports import DamagedError
+from splitledger.system.concurrency import Waits, race
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.keeper import Keeper, ServerPorts
 from splitledger.trunk.log.archive import Archive

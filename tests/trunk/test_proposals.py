@@ -6,14 +6,14 @@ from unittest import mock
 
 import pytest
 
-from splitledger import concurrency
-from splitledger.concurrency import now_s
 from splitledger.config.timing import PROPOSE_AGAIN_S
 from splitledger.protocol import points
 from splitledger.protocol.entries import Join, Refuse, Seal
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.messages import Submission
 from splitledger.protocol.ports import DeclinedError
+from splitledger.system import concurrency
+from splitledger.system.concurrency import now_s
 from splitledger.trunk.passes.proposals import Proposals
 from tests.protocol.scripts import DIGEST, A, prepare, step
 from tests.signing import honest, signer_of

@@ -7,7 +7,6 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from splitledger.concurrency import Waits, now_s
 from splitledger.config.job import Job
 from splitledger.config.timing import ABSENT_S, REPAIR_S, RETRY_S, SCRUB_S, SLOW_S, SUSPECT_S
 from splitledger.protocol.entries import (
@@ -26,6 +25,7 @@ from splitledger.protocol.messages import Content, Done, Fetch, Health, Heartbea
 from splitledger.protocol.ports import DamagedError, DeclinedError
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
 from splitledger.protocol.steps import UNSIGNED, Blob, digest
+from splitledger.system.concurrency import Waits, now_s
 from splitledger.trunk.aggregation.pruning import Pruning
 from splitledger.trunk.replicas.repair import Repair
 from tests.protocol.scripts import DIGEST, A, B, prepare, sealed, step

@@ -8,7 +8,6 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from splitledger.concurrency import race
 from splitledger.config.node import NodeConfig
 from splitledger.config.zones import NO_ZONES
 from splitledger.errors import BadInputError, StartAgainError
@@ -18,6 +17,7 @@ from splitledger.protocol.generations import FIRST_GENERATION
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.turns import Turn, labelled
 from splitledger.storage.records import SqliteRecords
+from splitledger.system.concurrency import race
 from splitledger.trunk import process
 from splitledger.trunk.keeper import Keeper, ServerPorts
 from splitledger.trunk.log.comparing import BlankedLogError

@@ -6,13 +6,13 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from splitledger.concurrency import Waits
 from splitledger.protocol.entries import Saved
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import Health, Heartbeat
 from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.rounds import by_first_of_shard
 from splitledger.protocol.steps import Blob, digest
+from splitledger.system.concurrency import Waits
 from splitledger.trunk.aggregation.sides import held_by_each, sides_of
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas.placement import Replicas

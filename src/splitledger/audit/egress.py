@@ -24,7 +24,7 @@ from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import Saved
 from splitledger.protocol.ports import PART, DamagedError, HistoryLine
 from splitledger.storage.files import files_in
-from splitledger.whole_files import files_under
+from splitledger.system.whole_files import files_under
 
 _ACTIVATIONS = "Activations"
 _BETWEEN_SEALS = "."

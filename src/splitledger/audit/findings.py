@@ -4,8 +4,8 @@ import contextlib
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 
-from splitledger.concurrency import first_cause
 from splitledger.errors import FatalError
+from splitledger.system.concurrency import first_cause
 
 _MOST_SHOWN = 20
 

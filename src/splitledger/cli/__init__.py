@@ -15,9 +15,7 @@ import signal
 import sys
 from typing import NoReturn
 
-from splitledger import extras
 from splitledger.cli.shortages import shortages_outlasted
-from splitledger.collector import few_full_collections
 from splitledger.errors import (
     UNCHECKED_STATUS,
     BadInputError,
@@ -28,9 +26,9 @@ from splitledger.errors import (
     UncheckedError,
 )
 from splitledger.monitoring import escaping, logs
-from splitledger.outcomes import outcome_of, tell_parent
-
-EPOCH = "epoch: "  # begins a line in which `run --tell-epochs` has an epoch's scores as JSON
+from splitledger.system import extras
+from splitledger.system.collector import few_full_collections
+from splitledger.system.outcomes import outcome_of, tell_parent
 
 _NODE_COMMANDS = {"serve", "start", "hospital", "trunk", "ledger"}
 # These may listen to strangers, and so keep their random hashes.

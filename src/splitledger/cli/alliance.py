@@ -15,7 +15,7 @@ from splitledger.config.own_settings import add_mark
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import numerics
 from splitledger.monitoring import escaping
-from splitledger.whole_files import write_whole
+from splitledger.system.whole_files import write_whole
 
 if TYPE_CHECKING:
     from splitledger.identity.authorities import Authorities

@@ -6,8 +6,8 @@ from typing import NoReturn
 
 import typer
 
-from splitledger.concurrency import first_cause
 from splitledger.errors import UNCHECKED_STATUS, FatalError, UncheckedError, is_passing
+from splitledger.system.concurrency import first_cause
 
 _NOT_CHECKED = "NOT CHECKED: the check did not reach its end."
 

@@ -9,12 +9,12 @@ from typing import Annotated
 
 import typer
 
-from splitledger import extras
 from splitledger.cli.arguments import AsJson, JobFile, Kit
 from splitledger.config.policy import asked_of_the_sites
 from splitledger.errors import BadInputError, UncheckedError
 from splitledger.learning import numerics
 from splitledger.monitoring.escaping import one_line
+from splitledger.system import extras
 
 app = typer.Typer()
 Home = Annotated[

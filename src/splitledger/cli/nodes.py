@@ -15,10 +15,7 @@ from typing import Annotated
 import msgspec
 import typer
 
-from splitledger import extras
-from splitledger.allocator import keep_heap_small
 from splitledger.cli.arguments import Kit
-from splitledger.concurrency import SparingLoop, WakefulLoop, both
 from splitledger.config.folder import RunFolder, load_kit, node_file_in
 from splitledger.config.job import load_job
 from splitledger.config.node import NodeConfig, read_node, role_of
@@ -29,6 +26,9 @@ from splitledger.errors import BadInputError, FatalError, NewDropError
 from splitledger.learning import numerics
 from splitledger.monitoring.logs import LogFormat, start_logging
 from splitledger.storage.files import make_folder
+from splitledger.system import extras
+from splitledger.system.allocator import keep_heap_small
+from splitledger.system.concurrency import SparingLoop, WakefulLoop, both
 
 app = typer.Typer()
 Format = Annotated[

@@ -9,10 +9,10 @@ from typing import Annotated
 import typer
 
 from splitledger.cli.arguments import AsJson, LiveRun
-from splitledger.concurrency import race
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.monitoring.escaping import one_line
 from splitledger.monitoring.logs import text_handler
+from splitledger.system.concurrency import race
 
 app = typer.Typer()
 _PANEL = "Operate a live run"

@@ -10,16 +10,16 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from splitledger import extras
-from splitledger.cli import EPOCH
 from splitledger.cli.arguments import JobFile
-from splitledger.concurrency import race
+from splitledger.cli.epochs import EPOCH
 from splitledger.config.chosen import Chosen, left_open, only
 from splitledger.config.files import write_toml
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job, load_job
 from splitledger.errors import FatalError
 from splitledger.learning import numerics
+from splitledger.system import extras
+from splitledger.system.concurrency import race
 
 if TYPE_CHECKING:
     from splitledger.cluster.launcher import Cluster
@@ -111,7 +111,7 @@ async def _train(
     from splitledger.console.web.server import served_beside
     from splitledger.console.web.watch import keep_watch
     from splitledger.learning.network.approval import load_approved_job
-    from splitledger.process import in_background
+    from splitledger.node.process import in_background
 
     # Preparing the folder never awaits, and can take minutes, so only an exception can stop it.
     # Once nodes run, a signal cancels this task instead, which stops them in good order.

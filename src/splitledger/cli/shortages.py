@@ -13,8 +13,8 @@ import threading
 import time
 from collections.abc import Iterator
 
-from splitledger.concurrency import first_cause
 from splitledger.errors import is_passing
+from splitledger.system.concurrency import first_cause
 
 _APART_S = 1.0
 _THREAD_BYTES = 1 << 20  # more than a thread needs beside its stack

@@ -17,13 +17,11 @@ from pathlib import Path
 
 import msgspec
 
-from splitledger.clock import time_of_day_s
 from splitledger.cluster import disks
 from splitledger.cluster.links import Links
 from splitledger.cluster.logbook import Fired, Logbook
 from splitledger.cluster.processes import NodeProcess
 from splitledger.cluster.progress import Progress
-from splitledger.concurrency import Signal, race
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Event, Job
 from splitledger.config.node import role_of
@@ -33,6 +31,8 @@ from splitledger.ledger.gateway import Gateway, MemberError, open_session
 from splitledger.ledger.member.rules import QUORUM
 from splitledger.operations.operator import Operator
 from splitledger.protocol.steps import digest
+from splitledger.system.clock import time_of_day_s
+from splitledger.system.concurrency import Signal, race
 
 log = logging.getLogger(__name__)
 

@@ -24,10 +24,10 @@ from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from splitledger.allocator import preloading_tcmalloc
 from splitledger.jobs.children import SPLITLEDGER, insist
-from splitledger.outcomes import DESCRIPTOR, Notes
-from splitledger.process import dying_with_us
+from splitledger.node.process import dying_with_us
+from splitledger.system.allocator import preloading_tcmalloc
+from splitledger.system.outcomes import DESCRIPTOR, Notes
 
 _MESSAGE_BYTES = 1 << 13
 _BORN = b"pid "  # a fork that ends before it has said this leaves only its status

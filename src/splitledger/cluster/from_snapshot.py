@@ -22,7 +22,7 @@ from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import TRUNK
 from splitledger.protocol.snapshots import default_snapshot
 from splitledger.results.records import heirs_path, require_record, require_records
-from splitledger.whole_files import files_in
+from splitledger.system.whole_files import files_in
 
 
 def inherited_files(job: Job, job_file: Path, folder: RunFolder) -> dict[Path, bytes]:

@@ -14,7 +14,6 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Itera
 from pathlib import Path
 from typing import Any, NoReturn, TypeVar
 
-from splitledger.clock import held_steady, time_of_day_s
 from splitledger.cluster.drill import Drill
 from splitledger.cluster.forking import Ancestor
 from splitledger.cluster.links import Links
@@ -26,16 +25,15 @@ from splitledger.cluster.processes import Command, NodeProcess, node_command, va
 from splitledger.cluster.progress import Progress
 from splitledger.cluster.resuming import check_finished, has_lost_a_model
 from splitledger.cluster.step_times import StepTimesOfARun
-from splitledger.concurrency import Signal, every, first_cause, now_s, race, stop
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job
 from splitledger.config.timing import LOOK_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.lost_job_records import take_back_lost_job_records
+from splitledger.node.process import waiting_for
 from splitledger.operations import orders
 from splitledger.operations.operator import Operator
 from splitledger.operations.recovery import recover_ledger
-from splitledger.process import waiting_for
 from splitledger.protocol.generations import AWAITED_LOG, AWAITED_RECOVERY
 from splitledger.protocol.limits import rests_of
 from splitledger.protocol.messages import Status
@@ -44,7 +42,9 @@ from splitledger.protocol.sightings import Roll
 from splitledger.storage import room
 from splitledger.storage.blobs import blob_at, blob_folder
 from splitledger.storage.roll import write_roll
-from splitledger.whole_files import files_in
+from splitledger.system.clock import held_steady, time_of_day_s
+from splitledger.system.concurrency import Signal, every, first_cause, now_s, race, stop
+from splitledger.system.whole_files import files_in
 
 log = logging.getLogger(__name__)
 

@@ -18,8 +18,8 @@ from splitledger.cluster.relay import Conditions, Cut, Plan, Route
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.errors import FatalError
-from splitledger.process import dying_with_us
-from splitledger.whole_files import files_in
+from splitledger.node.process import dying_with_us
+from splitledger.system.whole_files import files_in
 
 CUTS = ("isolate", "mute", "deafen")
 _CORES_A_RELAY = 3

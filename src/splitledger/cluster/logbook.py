@@ -6,7 +6,6 @@ from pathlib import Path
 
 import msgspec
 
-from splitledger.clock import time_of_day_s
 from splitledger.config.chosen import Chosen
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Event
@@ -17,6 +16,7 @@ from splitledger.config.versions import LOGBOOK
 from splitledger.errors import BadInputError
 from splitledger.protocol.stages import StepTimes
 from splitledger.storage.files import write_durably
+from splitledger.system.clock import time_of_day_s
 
 EVERY_NODE = "*"  # whose outage a pause of the run is
 SAVED_EVERY_S = 1.0

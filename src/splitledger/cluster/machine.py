@@ -12,9 +12,9 @@ import psutil
 
 from splitledger.config.chosen import Machine
 from splitledger.config.job import Job
-from splitledger.control_groups import core_quotas
 from splitledger.errors import FatalError
-from splitledger.process import usable_memory_bytes
+from splitledger.node.process import usable_memory_bytes
+from splitledger.system.control_groups import core_quotas
 
 HOST = "127.0.0.1"
 _NODE_CORES = 6

@@ -48,8 +48,8 @@ from splitledger.operations.provision import node_config, write_node_file, zones
 from splitledger.operations.sizing import as_begun, in_words, sized
 from splitledger.protocol.lease import lease_for
 from splitledger.storage.files import exclusive, files_in, make_folder
+from splitledger.system.whole_files import DRAFT
 from splitledger.trunk.capacity import credits_for
-from splitledger.whole_files import DRAFT
 
 log = logging.getLogger(__name__)
 
@@ -106,8 +106,8 @@ def _tried(job: Job, job_file: Path, folder: RunFolder) -> Job:
     """
     if job.network.build == STAND_IN:
         return job
-    from splitledger.crashes import check_side_by_side, in_child
     from splitledger.learning.network.lacking_files import listing_files, require_files_listed
+    from splitledger.node.crashes import check_side_by_side, in_child
 
     check_data(job)
     findings = len(findings_of(job, job.hospitals[0]))

@@ -18,13 +18,13 @@ import psutil
 
 from splitledger.cluster.forking import Ancestor
 from splitledger.cluster.logbook import Logbook, Usage
-from splitledger.concurrency import Signal, now_s
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError, FatalError
 from splitledger.jobs.children import SPLITLEDGER, group_of, insist, started, status_of
-from splitledger.outcomes import Notes
-from splitledger.process import CHECKED_CODE
+from splitledger.node.process import CHECKED_CODE
+from splitledger.system.concurrency import Signal, now_s
+from splitledger.system.outcomes import Notes
 
 Command = Callable[[str, Path], Sequence[str]]  # given a node's name and its file
 

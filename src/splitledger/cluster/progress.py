@@ -4,12 +4,12 @@ import asyncio
 import random
 from dataclasses import dataclass
 
-from splitledger.clock import time_of_day_s
 from splitledger.cluster.logbook import Logbook
 from splitledger.cluster.processes import NodeProcess
-from splitledger.concurrency import Signal
 from splitledger.operations.operator import Operator
 from splitledger.protocol.messages import Status
+from splitledger.system.clock import time_of_day_s
+from splitledger.system.concurrency import Signal
 
 _FRESH_S = 0.025  # an answer from some server this often, so that events fire on time
 

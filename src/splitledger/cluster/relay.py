@@ -24,13 +24,13 @@ from pathlib import Path
 
 import msgspec
 
-from splitledger.allocator import keep_freed_memory
 from splitledger.cluster.ends import MAX_CHUNK_BYTES, End, TlsEnd
-from splitledger.concurrency import Signal, both, now_s, race
 from splitledger.config.job import Pace
 from splitledger.config.node import split_address
 from splitledger.config.timing import HANDSHAKE_S
 from splitledger.identity.credentials import Credentials
+from splitledger.system.allocator import keep_freed_memory
+from splitledger.system.concurrency import Signal, both, now_s, race
 from splitledger.transport.routes import accept
 
 _TURN_S = 0.004

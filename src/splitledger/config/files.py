@@ -10,7 +10,7 @@ import msgspec
 from msgspec import inspect
 
 from splitledger.errors import BadInputError
-from splitledger.whole_files import write_whole
+from splitledger.system.whole_files import write_whole
 
 T = TypeVar("T")
 

@@ -37,7 +37,7 @@ from splitledger.config.job import Job, load_job
 from splitledger.config.node import Address, NodeConfig, load_node, role_of
 from splitledger.config.versions import LOGBOOK, require_known_format
 from splitledger.errors import BadInputError
-from splitledger.whole_files import files_in
+from splitledger.system.whole_files import files_in
 
 OPERATOR = "operator"
 STARTING_WEIGHTS = "start.safetensors"  # with the credentials of a node whose job has `[start]`

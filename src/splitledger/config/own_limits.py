@@ -19,7 +19,7 @@ from splitledger.config.limits import Limits
 from splitledger.config.node import NodeConfig
 from splitledger.config.own_settings import require_own
 from splitledger.errors import BadInputError
-from splitledger.whole_files import write_whole
+from splitledger.system.whole_files import write_whole
 
 log = logging.getLogger(__name__)
 

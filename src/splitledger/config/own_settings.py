@@ -15,7 +15,7 @@ import msgspec
 
 from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError
-from splitledger.whole_files import write_whole
+from splitledger.system.whole_files import write_whole
 
 _PATHS = ("job", "state", "history", "egress", "mirror", "policy_from")
 _TABLES = ("policy", "scans", "limits")

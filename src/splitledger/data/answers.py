@@ -16,7 +16,7 @@ import numpy as np
 
 from splitledger.config.names import plain
 from splitledger.config.scans import Scans, line_for
-from splitledger.data.sources import Study
+from splitledger.data.study import Study
 from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError
 from splitledger.learning.tasks.classes import Classes

@@ -22,7 +22,7 @@ import numpy as np
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats
 from splitledger.protocol.steps import digest
-from splitledger.whole_files import files_in, sync_folder
+from splitledger.system.whole_files import files_in, sync_folder
 
 _DIGEST_BYTES = 16
 _HEADER = struct.Struct(9 * f"{_DIGEST_BYTES}s")

@@ -40,8 +40,8 @@ import numpy as np
 from splitledger.data import drops, manifest
 from splitledger.data.manifest import Fixed, Manifest
 from splitledger.data.own_studies import OwnStudies
-from splitledger.data.sources import Study
 from splitledger.data.stand_ins import StandIns
+from splitledger.data.study import Study
 from splitledger.errors import BadInputError, DroppedError
 from splitledger.learning.studies import Batch, Census, Indices, Studies, census_of
 from splitledger.protocol.accounts import Batches, recount_problem

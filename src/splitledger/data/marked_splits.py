@@ -15,8 +15,9 @@ from splitledger.config.scans import SPLITS
 from splitledger.data import patients
 from splitledger.data.cache import Known
 from splitledger.data.sides import Past, Sides
-from splitledger.data.sources import Listing, Study
+from splitledger.data.sources import Listing
 from splitledger.data.split import Relations
+from splitledger.data.study import Study
 from splitledger.errors import BadInputError
 from splitledger.protocol.steps import digest
 

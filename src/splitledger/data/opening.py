@@ -9,7 +9,6 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from splitledger.collector import few_full_collections
 from splitledger.config.folder import OPERATOR, STARTING_WEIGHTS, RunFolder
 from splitledger.config.job import Job
 from splitledger.config.scans import Scans, Split, Window
@@ -20,6 +19,7 @@ from splitledger.data.sides import Past, Sides
 from splitledger.errors import BadInputError, is_passing
 from splitledger.learning.studies import Studies
 from splitledger.protocol.accounts import MOST_TIMES_PLANNED, recount_problem
+from splitledger.system.collector import few_full_collections
 
 if TYPE_CHECKING:
     from splitledger.data.fingerprint import Fingerprint, Trained

@@ -12,8 +12,9 @@ from splitledger.config.scans import HELD_OUT_SHARE, Scans
 from splitledger.data.cache import Known
 from splitledger.data.marked_splits import MarkedSplits
 from splitledger.data.sides import Past, Sides
-from splitledger.data.sources import Listing, Study
+from splitledger.data.sources import Listing
 from splitledger.data.split import Fold, Relations
+from splitledger.data.study import Study
 from splitledger.errors import BadInputError
 
 _OVERRULE = "If headers or paths do not tell patients apart, add a column `patient` to the labels."

@@ -25,7 +25,7 @@ from splitledger.data.own_splits import OwnSplits
 from splitledger.data.repeatable import require_repeatable
 from splitledger.data.selection import Selection
 from splitledger.data.sides import Past, Sides
-from splitledger.data.sources import Study
+from splitledger.data.study import Study
 from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError, DroppedError, FatalError
 from splitledger.learning import draws
@@ -387,7 +387,7 @@ class OwnStudies:
                 "this hospital's mirror or state folder. Or put that patient's rows and files "
                 "back until `splitledger drop` says that they may be deleted."
             )
-        pairs = [self._wanted.pair(each, [*map(self._scan, each.views)]) for each in chosen]
+        pairs = [each.pair(self._wanted, [*map(self._scan, each.views)]) for each in chosen]
         return Batch(*map(np.stack, zip(*pairs, strict=True)))
 
     def _scan(self, study: Study) -> Floats:

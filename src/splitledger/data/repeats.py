@@ -13,7 +13,7 @@ from collections.abc import Mapping, Sequence
 
 from splitledger.config.names import plain
 from splitledger.config.scans import MOST_TIMES, Scans, line_for
-from splitledger.data.sources import Study
+from splitledger.data.study import Study
 from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError
 

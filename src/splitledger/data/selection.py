@@ -19,10 +19,10 @@ from splitledger.data import drops, patients
 from splitledger.data.manifest import Entry
 from splitledger.data.sides import Past, Sides, as_tested, keyed
 from splitledger.data.spreadsheets import restored
+from splitledger.data.study import Study
 
 if TYPE_CHECKING:
     from splitledger.data.cache import Known
-    from splitledger.data.sources import Study
 
 ItemKey = tuple[bytes | None, str]  # the digest of its picture, if it can be read, and its patient
 
@@ -155,12 +155,12 @@ class Selection:
         patient = scan.patient if self._arithmetic >= 2 else scan.alike
         return (mark_of_digest(self._secret, patient),) if patient else ()
 
-    def patients_of(self, study: "Study", known: Mapping[str, "Known"]) -> tuple[bytes, ...]:
+    def patients_of(self, study: Study, known: Mapping[str, "Known"]) -> tuple[bytes, ...]:
         scans = (known[view.name] for view in study.views if view.name in known)
         in_headers = (mark for scan in scans for mark in self.marks_in(scan))
         return tuple(dict.fromkeys([*self.marks_of([study.patient, study.in_path]), *in_headers]))
 
-    def is_dropped(self, study: "Study", known: Mapping[str, "Known"]) -> bool:
+    def is_dropped(self, study: Study, known: Mapping[str, "Known"]) -> bool:
         return bool(self.patients) and not self.patients.isdisjoint(self.patients_of(study, known))
 
     def marks_of_rows(self, files: Iterable[str]) -> tuple[bytes, ...]:

@@ -8,7 +8,7 @@ import contextlib
 import functools
 import logging
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from splitledger.config.scans import Scans, Split, line_for
 from splitledger.data import channels, dicom, identifiers, images, patients, pictures, variables
-from splitledger.data.decoders import Decode, decoded, raise_if_passing, why
+from splitledger.data.decoders import raise_if_passing, why
 from splitledger.data.doubts import Doubts
 from splitledger.data.images import Source
 from splitledger.data.names import Names
@@ -30,10 +30,10 @@ from splitledger.data.selection import ItemKey, Selection
 from splitledger.data.sheets import Row
 from splitledger.data.sides import Past
 from splitledger.data.spreadsheets import restored
+from splitledger.data.study import Study
 from splitledger.data.tables import Table
 from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError
-from splitledger.learning.packing import Packing
 from splitledger.learning.studies import Floats, Shape
 from splitledger.learning.tasks.classes import Classes
 from splitledger.protocol.steps import digest
@@ -60,39 +60,6 @@ _WHOSE_STUDY = (
 )
 
 
-class Study(NamedTuple):
-    name: str  # for the hospital's own people. It never leaves.
-    labels: Floats
-    split: Split | None  # as the hospital has marked it. None leaves it to the draw.
-    decode: Decode
-    stamp: Callable[[], bytes] | None  # changes if the scan does, and is quicker than decoding
-    patient: str = ""  # an ID, if the listing has one
-    in_path: str = ""  # the same, from the name of a folder
-    read_patient: Callable[[], str] = lambda: ""  # and from the file's header
-    digest_file: Callable[[], bytes | None] = lambda: None  # or an item before it is resized
-    is_by_place: bool = False  # its labels came without names, in the order of the job's findings
-    has_separate_channels: Callable[[], bool | None] = lambda: None  # see `channels.lacking`
-    subgroups: tuple[str, ...] = ()  # its cells in the columns of `Wanted.by`
-    further: tuple["Study", ...] = ()  # its views after the first, which the fields above describe
-    variables: tuple[float, ...] = ()  # as `variables.values_of` gives them
-    as_listed: bytes | None = None  # the digest that decoding an item must give again
-    bare_range: Decode = lambda: np.empty(0, np.float32)  # see `images.bare_range`
-    repeats: int = 0  # how many rows only repeat one of its own: see `repeats.py`
-
-    @property
-    def is_held_out(self) -> bool | None:
-        return None if self.split is None else self.split != "train"
-
-    @property
-    def views(self) -> tuple["Study", ...]:
-        return self, *self.further
-
-    def decode_whole(self, wanted: Wanted) -> Decode:
-        """Returns a function that decodes all its views, and packs them with its variables."""
-        views = {view.name: view.decode for view in self.views}
-        return functools.partial(packed, views, self.variables, wanted.packing, wanted.shape)
-
-
 class Listing(NamedTuple):
     origin: str
     studies: list[Study]
@@ -107,18 +74,6 @@ class Listing(NamedTuple):
     unread_rows: Sequence[str] = ()  # the same for the rows of no study
     lengths: tuple[int, ...] = ()  # of the `Dataset`s that a job reads
     late: int = 0  # rows or items, which were added after the job fixed its list
-
-
-def packed(
-    views: Mapping[str, Decode], values: Sequence[float], packing: Packing, shape: Shape
-) -> Floats:
-    """Decodes and packs one study. Raises `BadInputError`, which names the view at fault."""
-    scans = []
-    for name, scan in zip(views, decoded([*views.values()], in_parallel=False), strict=True):
-        if isinstance(scan, str):
-            raise BadInputError(f"{name}: {scan}")
-        scans.append(scan)
-    return packing.pack(scans, values, shape)
 
 
 def list_studies(

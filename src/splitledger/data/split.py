@@ -23,7 +23,7 @@ from typing import NamedTuple
 from splitledger.data import patients
 from splitledger.data.cache import Known
 from splitledger.data.sides import OF_PATIENTS, Mark, Past, Sides, as_tested, keyed
-from splitledger.data.sources import Study
+from splitledger.data.study import Study
 from splitledger.protocol.steps import digest
 
 Digest = Callable[[str], bytes | None]  # of a patient's ID

@@ -1,7 +1,7 @@
 """What a job asks of a hospital's studies."""
 
 from collections.abc import Sequence
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
@@ -12,9 +12,6 @@ from splitledger.errors import BadInputError
 from splitledger.learning.packing import PLAIN, Packing
 from splitledger.learning.studies import Floats, Shape
 from splitledger.learning.tasks.task import Task
-
-if TYPE_CHECKING:
-    from splitledger.data.sources import Study
 
 
 class Wanted(NamedTuple):
@@ -61,10 +58,3 @@ class Wanted(NamedTuple):
             return np.asarray(self.task.label(given, self.findings), np.float32)
         except ValueError as error:
             raise BadInputError(str(error)) from None
-
-    def pair(self, study: "Study", views: Sequence[Floats]) -> tuple[Floats, Floats]:
-        """Returns the network's input and the labels, given the study's decoded views."""
-        views, labels = [view.reshape(-1, *self.shape[1:]) for view in views], study.labels
-        if self.has_masks:
-            views, labels = [views[0][:-1]], views[0][-1:]
-        return self.packing.pack(views, study.variables, self.shape), labels

@@ -10,7 +10,6 @@ import random
 from contextlib import closing, suppress
 from pathlib import Path
 
-from splitledger.concurrency import Waits, now_s, race
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import ANSWER_S, QUEUE_PATIENCE_S
 from splitledger.errors import FatalError, LostPartError
@@ -28,6 +27,7 @@ from splitledger.protocol.ports import LinkError
 from splitledger.protocol.signatures import Signer
 from splitledger.protocol.steps import StepId, first_chain_hash, private_digest
 from splitledger.storage.files import part_path, read_from_disk, settlement_path
+from splitledger.system.concurrency import Waits, now_s, race
 from splitledger.transport.network import TlsNetwork
 
 

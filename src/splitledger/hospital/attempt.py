@@ -8,7 +8,6 @@ import asyncio
 import traceback
 from dataclasses import dataclass, field
 
-from splitledger.concurrency import Signal, Waits, now_s
 from splitledger.config.job import Job
 from splitledger.config.timing import timing
 from splitledger.hospital.boundary import Parcel, Unfinished, begin_step
@@ -21,6 +20,7 @@ from splitledger.protocol.entries import Refuse
 from splitledger.protocol.models import HospitalModel, HospitalPass
 from splitledger.protocol.ports import DeclinedError, LinkError, Workers, declined_if_non_finite
 from splitledger.protocol.steps import Reason
+from splitledger.system.concurrency import Signal, Waits, now_s
 
 # After a step is declined for one of these, the next is better tried at another server.
 _SERVERS_FAULT: tuple[Reason, ...] = (

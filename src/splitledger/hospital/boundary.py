@@ -19,8 +19,6 @@ from typing import Any, Self, TypeVar
 import msgspec
 from blake3 import blake3
 
-from splitledger.buffers import aligned_buffer
-from splitledger.concurrency import now_s, race, stop
 from splitledger.config.policy import Policy
 from splitledger.config.timing import LONGEST_CONVERSATION_S, RETRY_SOON_S
 from splitledger.errors import BadInputError, FatalError
@@ -85,6 +83,8 @@ from splitledger.protocol.ports import (
 from splitledger.protocol.rights import may_propose
 from splitledger.protocol.signatures import vouches_for
 from splitledger.protocol.steps import DIGEST_BYTES, StepId, digest
+from splitledger.system.buffers import aligned_buffer
+from splitledger.system.concurrency import now_s, race, stop
 
 T = TypeVar("T")
 

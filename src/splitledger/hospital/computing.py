@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from splitledger.concurrency import now_s, stop
 from splitledger.config.job import Job
 from splitledger.hospital.boundary import Exchange, Parcel, Unfinished
 from splitledger.hospital.store import Store
@@ -13,6 +12,7 @@ from splitledger.protocol.models import HospitalPass
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Workers, declined_if_non_finite
 from splitledger.protocol.steps import Step
+from splitledger.system.concurrency import now_s, stop
 
 
 @dataclass

@@ -14,7 +14,6 @@ from pathlib import Path
 
 import msgspec
 
-from splitledger.concurrency import Waits
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import FAILING_APART_S, LOOK_S, MIRROR_EVERY_S
 from splitledger.data import drops
@@ -30,6 +29,7 @@ from splitledger.protocol.ports import Records, Row
 from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import files_in
 from splitledger.storage.mirror import MirrorDisk, MirrorFolder
+from splitledger.system.concurrency import Waits
 
 log = logging.getLogger(__name__)
 

@@ -29,7 +29,6 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
-from splitledger.concurrency import Waits
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.segments import (
     SEGMENT_BYTES,
@@ -52,7 +51,8 @@ from splitledger.storage.files import (
     write_again,
     write_durably,
 )
-from splitledger.threads import Threads
+from splitledger.system.concurrency import Waits
+from splitledger.system.threads import Threads
 
 log = logging.getLogger(__name__)
 

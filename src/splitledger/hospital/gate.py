@@ -18,7 +18,6 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from splitledger.concurrency import Waits
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig, load_node, read_node
@@ -34,6 +33,7 @@ from splitledger.protocol.messages import Activations, FeatureGradient, Propose,
 from splitledger.protocol.notices import Plan
 from splitledger.protocol.ports import PART, Departure, Egress
 from splitledger.storage.files import files_in
+from splitledger.system.concurrency import Waits
 
 log = logging.getLogger(__name__)
 

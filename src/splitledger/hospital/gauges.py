@@ -7,13 +7,13 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
-from splitledger.concurrency import Waits
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import METRICS_EVERY_S
 from splitledger.hospital.metrics import MetricsFiles
 from splitledger.hospital.state import HospitalState
 from splitledger.monitoring.metrics import Metrics
 from splitledger.storage.files import write_durably
+from splitledger.system.concurrency import Waits
 from splitledger.transport.trust import Trust
 
 log = logging.getLogger(__name__)

@@ -16,7 +16,6 @@ import math
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 
-from splitledger.concurrency import Signal, Waits, now_s
 from splitledger.config.timing import RETRY_AT_ONCE_S, RETRY_SOON_S, timing
 from splitledger.hospital.boundary import Boundary, Exchange
 from splitledger.hospital.places import Places
@@ -26,6 +25,7 @@ from splitledger.protocol.lease import as_asked
 from splitledger.protocol.messages import Ask, Redirect, Ticket
 from splitledger.protocol.ports import LinkError
 from splitledger.protocol.steps import MOST_NUMBER, microseconds
+from splitledger.system.concurrency import Signal, Waits, now_s
 
 
 @dataclass(eq=False)

@@ -20,12 +20,12 @@ from typing import Literal
 
 import msgspec
 
-from splitledger.clock import set_ahead_s
-from splitledger.concurrency import Signal
 from splitledger.protocol.entries import Fact, Joined, Refused, Retired, Save, Saved, encode
 from splitledger.protocol.messages import Follow, Item
 from splitledger.protocol.ports import HistoryLine, HistoryStore
 from splitledger.protocol.steps import MOST_NUMBER, Reason, Step, StepId
+from splitledger.system.clock import set_ahead_s
+from splitledger.system.concurrency import Signal
 
 log = logging.getLogger(__name__)
 

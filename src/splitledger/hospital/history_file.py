@@ -21,14 +21,14 @@ from pathlib import Path
 
 import msgspec
 
-from splitledger.concurrency import Waits
 from splitledger.errors import BadInputError
 from splitledger.hospital.history import caught_up
 from splitledger.protocol.entries import encode
 from splitledger.protocol.ports import HistoryLine
 from splitledger.protocol.steps import digest
 from splitledger.storage.files import insist, keep_in_place, make_folder, sync_folder
-from splitledger.threads import Threads
+from splitledger.system.concurrency import Waits
+from splitledger.system.threads import Threads
 
 log = logging.getLogger(__name__)
 

@@ -14,7 +14,6 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import Signal, Waits, now_s, race, stop
 from splitledger.config.timing import (
     ANSWER_S,
     NO_NEWS_S,
@@ -31,6 +30,7 @@ from splitledger.protocol.entries import Join, Limit, Limited, NoScore, Part, Re
 from splitledger.protocol.messages import Follow, News, Stranded
 from splitledger.protocol.models import NonFiniteError
 from splitledger.protocol.ports import DeclinedError, LinkError
+from splitledger.system.concurrency import Signal, Waits, now_s, race, stop
 
 T = TypeVar("T")
 

@@ -14,7 +14,6 @@ from typing import Any, cast
 import msgspec
 from msgspec.structs import replace
 
-from splitledger.concurrency import Signal, Waits, first_cause
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import MIRROR_EVERY_S, RETRY_AT_ONCE_S, SCRUB_S
@@ -28,12 +27,13 @@ from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import CHECKED_AT_START, REWINDS, TABLES, Store, worth_taking_back
 from splitledger.identity.credentials import Credentials
-from splitledger.process import live_in
+from splitledger.node.process import live_in
 from splitledger.protocol.entries import Part, SettledPart, encode
 from splitledger.storage.files import PartFiles, read_from_disk, settlement_path
 from splitledger.storage.mirror import MirrorDisk, MirrorFolder
 from splitledger.storage.ownership import own_records
 from splitledger.storage.records import SqliteRecords, salvage
+from splitledger.system.concurrency import Signal, Waits, first_cause
 
 _FIRST_CHECK_S = 10.0  # so that the hospital has joined
 

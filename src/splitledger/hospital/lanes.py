@@ -13,7 +13,6 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Any, Generic, TypeVar
 
-from splitledger.concurrency import Signal, now_s, race, stop
 from splitledger.config.timing import (
     FEWER_LANES_S,
     LONGEST_QUEUE_S,
@@ -32,6 +31,7 @@ from splitledger.protocol.ports import (
     Outgoing,
     Pool,
 )
+from splitledger.system.concurrency import Signal, now_s, race, stop
 
 log = logging.getLogger(__name__)
 

@@ -14,7 +14,6 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import Signal, now_s, race
 from splitledger.config.limits import Limits
 from splitledger.config.timing import ANSWER_S, FAILING_APART_S, HERE_S, LOOK_S
 from splitledger.errors import ClosedError
@@ -23,6 +22,7 @@ from splitledger.hospital.store import Store
 from splitledger.protocol.entries import Limit, Limited
 from splitledger.protocol.limits import is_to_be_stated
 from splitledger.protocol.messages import Follow
+from splitledger.system.concurrency import Signal, now_s, race
 
 log = logging.getLogger(__name__)
 

@@ -9,7 +9,6 @@ import functools
 import logging
 from pathlib import Path
 
-from splitledger.concurrency import both
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import MIRROR_EVERY_S
 from splitledger.data import drops
@@ -19,6 +18,7 @@ from splitledger.hospital.job_records import OF_THE_STUDIES, JobRecordFiles, mat
 from splitledger.hospital.keeping import first_look, mirror_of
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.steps import private_digest
+from splitledger.system.concurrency import both
 
 log = logging.getLogger(__name__)
 

@@ -10,11 +10,11 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import TypeVar
 
-from splitledger.concurrency import both
 from splitledger.hospital.boundary import Boundary, Parcel, begin_pass
 from splitledger.hospital.traffic import sending_for
 from splitledger.protocol.models import HospitalModel
 from splitledger.protocol.ports import DeclinedError, Workers
+from splitledger.system.concurrency import both
 
 T = TypeVar("T")
 

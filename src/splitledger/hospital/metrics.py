@@ -18,13 +18,13 @@ from pathlib import Path
 
 import msgspec
 
-from splitledger.concurrency import Waits
 from splitledger.identity.credentials import write_private
 from splitledger.learning.scores import coverage
 from splitledger.monitoring.curves import Curves
 from splitledger.protocol.models import Scores
 from splitledger.protocol.steps import digest
 from splitledger.storage.files import insist
+from splitledger.system.concurrency import Waits
 
 log = logging.getLogger(__name__)
 

@@ -27,7 +27,6 @@ from typing import NamedTuple
 
 import msgspec
 
-from splitledger.concurrency import Signal, Waits, race
 from splitledger.config.job import Job
 from splitledger.config.timing import LOOK_S, MIRROR_EVERY_S, NO_NEWS_S
 from splitledger.errors import FatalError, StartAgainError
@@ -40,6 +39,7 @@ from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import WAIVERS, Store
 from splitledger.protocol.entries import Waive, encode
 from splitledger.protocol.ports import JobRecords, MirrorFiles, Parts, Records, Row
+from splitledger.system.concurrency import Signal, Waits, race
 
 log = logging.getLogger(__name__)
 

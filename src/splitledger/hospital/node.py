@@ -19,7 +19,6 @@ from collections.abc import Callable, Coroutine, Iterable
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
-from splitledger.concurrency import Signal, Waits, both, now_s, race
 from splitledger.config.job import Job
 from splitledger.config.limits import Limits
 from splitledger.config.policy import Policy
@@ -94,6 +93,7 @@ from splitledger.protocol.ports import (
     Workers,
 )
 from splitledger.protocol.steps import Step, StepId
+from splitledger.system.concurrency import Signal, Waits, both, now_s, race
 
 log = logging.getLogger(__name__)
 

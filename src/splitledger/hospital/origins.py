@@ -101,7 +101,7 @@ def loads_its_bottom(
 
 
 def _build_apart(origin: Origin, patience_s: float | None) -> list[str]:
-    from splitledger.process import dying_with_us
+    from splitledger.node.process import dying_with_us
 
     try:
         done = subprocess.run(
@@ -126,10 +126,10 @@ def _main() -> None:
     from splitledger.learning import numerics
 
     numerics.pin()
-    from splitledger.crashes import in_child
     from splitledger.learning.network.approval import require_code
     from splitledger.learning.network.building import network_of
     from splitledger.learning.network.origin import is_bottom_known
+    from splitledger.node.crashes import in_child
 
     def as_it_is(job: Job) -> Job:
         return replace(job, privacy=Privacy(common_start=is_bottom_known(network_of(job))))

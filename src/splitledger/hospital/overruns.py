@@ -9,7 +9,6 @@ import collections
 import contextlib
 from dataclasses import dataclass
 
-from splitledger.concurrency import now_s
 from splitledger.config.job import Job
 from splitledger.config.timing import LONGEST_LEASE_S, TOO_SLOW_AT_FIRST_S, TOO_SLOW_LATER_S
 from splitledger.errors import FatalError
@@ -18,6 +17,7 @@ from splitledger.hospital.rebuilding import Recomputer
 from splitledger.hospital.state import HospitalState
 from splitledger.protocol.lease import is_tight, lease_for
 from splitledger.protocol.models import NonFiniteError
+from splitledger.system.concurrency import now_s
 
 _TRIALS = 3  # in a row, before it stops
 

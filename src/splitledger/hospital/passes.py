@@ -3,8 +3,8 @@
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
-from splitledger.concurrency import every, now_s
 from splitledger.config.job import Job
+from splitledger.system.concurrency import every, now_s
 
 T = TypeVar("T")
 

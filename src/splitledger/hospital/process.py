@@ -11,14 +11,11 @@ from pathlib import Path
 
 import msgspec
 
-from splitledger.allocator import give_back_freed_memory
-from splitledger.concurrency import Waits, race
 from splitledger.config.job import Job
 from splitledger.config.limits import Limits
 from splitledger.config.node import NodeConfig
 from splitledger.config.own_limits import own_limits
 from splitledger.config.policy import Policy, why_unprotected
-from splitledger.crashes import check_in_child
 from splitledger.data import drops, sides
 from splitledger.data.opening import (
     as_trained,
@@ -54,11 +51,14 @@ from splitledger.learning.network.building import network_of
 from splitledger.learning.network.check import check_last_batch
 from splitledger.learning.terms import own_terms
 from splitledger.monitoring.cores import OwnThreads
-from splitledger.outcomes import Flag, tell_parent
-from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in, usable_memory_bytes
+from splitledger.node.crashes import check_in_child
+from splitledger.node.process import PASS_NICENESS, ThreadWorkers, live_in, usable_memory_bytes
 from splitledger.protocol.accounts import Batches
 from splitledger.storage.files import PartFiles, settlement_path
 from splitledger.storage.records import SqliteRecords
+from splitledger.system.allocator import give_back_freed_memory
+from splitledger.system.concurrency import Waits, race
+from splitledger.system.outcomes import Flag, tell_parent
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up
 

@@ -14,7 +14,6 @@ from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from splitledger.concurrency import Waits, now_s, stop
 from splitledger.config.job import Job
 from splitledger.config.timing import PROGRESS_EVERY_S
 from splitledger.hospital.boundary import Boundary, begin_pass
@@ -28,6 +27,7 @@ from splitledger.protocol.messages import ActivationGradient, Recompute
 from splitledger.protocol.models import HospitalModel, NonFiniteError
 from splitledger.protocol.ports import Workers
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
+from splitledger.system.concurrency import Waits, now_s, stop
 
 _REBUILT = "its weights to be rebuilt from the log"
 

@@ -3,12 +3,12 @@
 import collections
 from collections.abc import Callable
 
-from splitledger.concurrency import Signal, Waits, now_s
 from splitledger.errors import FatalError
 from splitledger.hospital.lanes import Lanes
 from splitledger.hospital.overruns import Overruns
 from splitledger.protocol.entries import Refused
 from splitledger.protocol.steps import Reason
+from splitledger.system.concurrency import Signal, Waits, now_s
 
 NON_FINITE_TRIES = 3
 _REMEMBERED = 8  # refusals in a row

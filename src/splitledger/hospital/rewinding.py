@@ -14,7 +14,6 @@ from pathlib import Path
 
 import msgspec
 
-from splitledger.concurrency import Waits
 from splitledger.config.node import NodeConfig
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital import rewinds
@@ -37,6 +36,7 @@ from splitledger.storage.files import (
 )
 from splitledger.storage.ownership import written_in
 from splitledger.storage.records import RecordReader
+from splitledger.system.concurrency import Waits
 
 
 async def rewind(config: NodeConfig, snapshot: int | None) -> list[Path]:

@@ -18,7 +18,6 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from splitledger.concurrency import Signal
 from splitledger.config.job import Job
 from splitledger.config.policy import Policy
 from splitledger.config.timing import SETTLING_FIRST_S
@@ -33,6 +32,7 @@ from splitledger.hospital.traffic import sending_for
 from splitledger.protocol.entries import UNNAMED, NoScore, Score
 from splitledger.protocol.models import HospitalModel, NonFiniteError
 from splitledger.protocol.ports import MetricsLog, Workers
+from splitledger.system.concurrency import Signal
 
 log = logging.getLogger(__name__)
 

@@ -21,10 +21,10 @@ import random
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from typing import NoReturn
 
-from splitledger.concurrency import Signal, every, now_s
 from splitledger.config.timing import ANSWER_S, AVOID_S, SLOW_PATH_S, timing
 from splitledger.protocol.messages import Redirect
 from splitledger.protocol.ports import DeclinedError, LinkError, Network
+from splitledger.system.concurrency import Signal, every, now_s
 
 log = logging.getLogger(__name__)
 

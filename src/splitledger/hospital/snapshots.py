@@ -18,7 +18,6 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from splitledger.concurrency import Signal, Waits, now_s
 from splitledger.config.timing import SCRUB_S
 from splitledger.errors import FatalError
 from splitledger.hospital.home import HomeServer
@@ -29,6 +28,7 @@ from splitledger.protocol.entries import TRUNK, DescribedPart, Filed, Marked, Pa
 from splitledger.protocol.models import HospitalModel, NonFiniteError
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Parts
+from splitledger.system.concurrency import Signal, Waits, now_s
 
 log = logging.getLogger(__name__)
 

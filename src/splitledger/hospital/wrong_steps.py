@@ -16,13 +16,13 @@ import itertools
 import logging
 from dataclasses import dataclass
 
-from splitledger.concurrency import Waits
 from splitledger.config.timing import AVOID_S
 from splitledger.hospital.home import LostVersionError
 from splitledger.hospital.rebuilding import Recomputed, Recomputer
 from splitledger.hospital.servers import Servers
 from splitledger.hospital.store import Store
 from splitledger.protocol.entries import Save
+from splitledger.system.concurrency import Waits
 
 log = logging.getLogger(__name__)
 

@@ -29,11 +29,11 @@ from splitledger.config.folder import STARTING_WEIGHTS, OfJob, job_of
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError, ExpiredError
 from splitledger.identity.certificates import PEM, Certificate, subject
-from splitledger.memory_files import memory_file
 from splitledger.protocol.entries import Voucher
 from splitledger.protocol.signatures import Signer
 from splitledger.protocol.steps import digest, private_digest
 from splitledger.storage.files import files_in, make_folder, sync_folder, write_durably
+from splitledger.system.memory_files import memory_file
 
 CORE_ROLES = ("trunk", "ledger")  # those that the core authority signs
 SECRET_BYTES = 32

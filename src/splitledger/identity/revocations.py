@@ -25,7 +25,6 @@ from typing import Any
 from cryptography import x509
 from msgspec.structs import replace
 
-from splitledger.concurrency import Signal, now_s
 from splitledger.config.node import role_of
 from splitledger.config.timing import REVOCATIONS_DELAY_S
 from splitledger.errors import BadInputError
@@ -41,6 +40,7 @@ from splitledger.identity.switch_order import SwitchOrder
 from splitledger.protocol.generations import Generation
 from splitledger.protocol.messages import AskRevoked, Revoked, SwapRevoked
 from splitledger.protocol.ports import Channel, DeclinedError
+from splitledger.system.concurrency import Signal, now_s
 
 log = logging.getLogger(__name__)
 

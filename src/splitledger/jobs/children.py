@@ -16,9 +16,9 @@ from typing import Any
 
 import psutil
 
-from splitledger.allocator import preloading_tcmalloc
-from splitledger.outcomes import DESCRIPTOR, Notes, Outcome
-from splitledger.process import dying_with_us
+from splitledger.node.process import dying_with_us
+from splitledger.system.allocator import preloading_tcmalloc
+from splitledger.system.outcomes import DESCRIPTOR, Notes, Outcome
 
 SPLITLEDGER = sys.executable, "-P", "-m", "splitledger"
 _LOOK_S = 0.05

@@ -21,7 +21,7 @@ from splitledger.protocol.messages import Content
 from splitledger.protocol.notices import CodeFile, Plan
 from splitledger.protocol.ports import Channel, LinkError
 from splitledger.storage.files import drop_from_cache, make_folder, move_aside, sync_folder
-from splitledger.whole_files import files_under
+from splitledger.system.whole_files import files_under
 
 log = logging.getLogger(__name__)
 

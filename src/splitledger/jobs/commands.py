@@ -8,7 +8,6 @@ import tempfile
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
-from splitledger.concurrency import every, now_s
 from splitledger.config.folder import node_file_in
 from splitledger.config.node import role_of
 from splitledger.config.scans import Scans
@@ -51,6 +50,7 @@ from splitledger.protocol.queue import NO_START, Queued
 from splitledger.protocol.release import QUEUE
 from splitledger.protocol.roster import ZONES_NOT_IN_FORCE
 from splitledger.storage.files import make_folder
+from splitledger.system.concurrency import every, now_s
 
 log = logging.getLogger(__name__)
 

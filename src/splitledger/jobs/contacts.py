@@ -18,7 +18,6 @@ from pathlib import Path
 
 import msgspec
 
-from splitledger.concurrency import Waits, now_s
 from splitledger.config.node import role_of
 from splitledger.config.timing import QUEUE_HOLD_S, QUEUE_LOOK_S, timing
 from splitledger.hospital.boundary import Outlet
@@ -52,6 +51,7 @@ from splitledger.protocol.notices import (
 )
 from splitledger.protocol.ports import Channel, LinkError
 from splitledger.protocol.release import QUEUE
+from splitledger.system.concurrency import Waits, now_s
 from splitledger.transport.bypass import Bypass
 from splitledger.transport.network import TlsNetwork
 

@@ -16,7 +16,6 @@ from pathlib import Path
 import msgspec
 
 from splitledger.audit.disks import read_records
-from splitledger.concurrency import now_s
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig, load_node
 from splitledger.config.scans import Scans
@@ -27,7 +26,7 @@ from splitledger.data.fingerprint import forget_names
 from splitledger.data.manifest import Manifest
 from splitledger.data.opening import remade_manifest
 from splitledger.data.selection import mark_of_digest, mark_of_patient
-from splitledger.data.sources import Study
+from splitledger.data.study import Study
 from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError, SourceError, UnansweredError, is_passing
 from splitledger.hospital import dropping
@@ -39,6 +38,7 @@ from splitledger.learning.tasks.findings import Findings
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.queue import FIRST
 from splitledger.storage.files import files_in, is_in_use
+from splitledger.system.concurrency import now_s
 
 log = logging.getLogger(__name__)
 

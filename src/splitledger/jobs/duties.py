@@ -13,7 +13,6 @@ from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from splitledger.concurrency import Waits, now_s, race, stop
 from splitledger.config.node import role_of
 from splitledger.config.timing import (
     ENDED_SCRUB_S,
@@ -33,10 +32,11 @@ from splitledger.jobs.children import run_command
 from splitledger.jobs.contacts import Contacts
 from splitledger.jobs.folders import folder_of, lay_out, node_file_of, state_of
 from splitledger.jobs.queue_replica import QueueReplica
-from splitledger.outcomes import Flag, Notes, Outcome, outcome_of
 from splitledger.protocol.notices import Inheritance
 from splitledger.protocol.queue import Queued
 from splitledger.storage.ownership import has_an_unknown_owner
+from splitledger.system.concurrency import Waits, now_s, race, stop
+from splitledger.system.outcomes import Flag, Notes, Outcome, outcome_of
 from splitledger.transport.renewals import keep_renewing
 from splitledger.transport.resting import doze, stir
 from splitledger.transport.upkeep import keep_up

@@ -15,7 +15,6 @@ import msgspec
 from msgspec.structs import replace
 
 from splitledger.audit.disks import read_hospital_state
-from splitledger.buffers import aligned_buffer
 from splitledger.config.files import as_toml
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
@@ -42,6 +41,7 @@ from splitledger.storage.files import (
     write_durably,
 )
 from splitledger.storage.mirror import MirrorDisk, MirrorFolder
+from splitledger.system.buffers import aligned_buffer
 from splitledger.transport.network import TlsNetwork
 
 _UP = RunFolder(Path(".."))  # a job's folder, from its node file

@@ -18,7 +18,7 @@ from splitledger.storage.blobs import blob_folder
 from splitledger.storage.files import drop_from_cache, part_path, write_durably
 from splitledger.storage.ownership import owned_by, server_of
 from splitledger.storage.records import records_path
-from splitledger.whole_files import files_in, files_under
+from splitledger.system.whole_files import files_in, files_under
 
 _WHOLE = "whole"
 # The first job's state folder may be a disk of its own, and then holds the later jobs' too.

@@ -12,7 +12,6 @@ import logging
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator
 from pathlib import Path
 
-from splitledger.concurrency import now_s, race
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.timing import LOOK_S, ORDER_PATIENCE_S
 from splitledger.errors import BadInputError, ClosedError, FatalError
@@ -25,6 +24,7 @@ from splitledger.operations import orders
 from splitledger.operations.operator import Operator
 from splitledger.protocol.notices import Dismissed
 from splitledger.protocol.queue import Queued
+from splitledger.system.concurrency import now_s, race
 
 log = logging.getLogger(__name__)
 

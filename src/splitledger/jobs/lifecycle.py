@@ -6,7 +6,6 @@ import contextlib
 import dataclasses
 import logging
 
-from splitledger.concurrency import now_s, stop
 from splitledger.config.timing import LOOK_S, QUEUE_LOOK_S
 from splitledger.errors import ClosedError, FatalError
 from splitledger.jobs import code
@@ -22,6 +21,7 @@ from splitledger.protocol.job_life import Decision, Look, Memory, decide, next_j
 from splitledger.protocol.messages import Done, Propose, Status
 from splitledger.protocol.notices import Open
 from splitledger.protocol.queue import Queued
+from splitledger.system.concurrency import now_s, stop
 from splitledger.transport.bypass import Bypass
 from splitledger.transport.resting import doze
 from splitledger.trunk.log.reader import TRIM_ENTRIES

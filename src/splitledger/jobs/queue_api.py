@@ -12,7 +12,6 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import Waits, now_s
 from splitledger.config.node import role_of
 from splitledger.config.timing import CHECK_IN_EVERY_S, DISK_TRIED_S, QUEUE_HOLD_S, QUEUE_LOOK_S
 from splitledger.errors import BadInputError
@@ -46,6 +45,7 @@ from splitledger.protocol.queue import Queued
 from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.sightings import Sightings
 from splitledger.storage.files import make_folder
+from splitledger.system.concurrency import Waits, now_s
 
 log = logging.getLogger(__name__)
 

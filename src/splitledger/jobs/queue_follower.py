@@ -18,7 +18,6 @@ from typing import Protocol
 
 import msgspec
 
-from splitledger.concurrency import Signal, Waits, every, now_s, race
 from splitledger.config.node import Address
 from splitledger.config.timing import (
     ABSENT_S,
@@ -57,6 +56,7 @@ from splitledger.protocol.steps import MOST_NUMBER
 from splitledger.protocol.turns import ADDED, ARCHIVED, TAIL, TRIMMED, Turn, labelled, unlabelled
 from splitledger.storage.files import insist
 from splitledger.storage.queue_log import Bookmark
+from splitledger.system.concurrency import Signal, Waits, every, now_s, race
 from splitledger.transport.resting import doze, is_resting
 from splitledger.trunk.log import reader
 from splitledger.trunk.log.upgrades import Upgrades, first_for_a_later_release

@@ -12,7 +12,7 @@ from splitledger.jobs import keeping
 from splitledger.jobs.folders import folder_of, state_of
 from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.protocol.queue import Queued
-from splitledger.whole_files import files_in
+from splitledger.system.whole_files import files_in
 
 
 def at_a_server(copy: QueueReplica, job: Queued) -> None:

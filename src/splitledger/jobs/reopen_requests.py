@@ -6,9 +6,9 @@ A hospital or an operator can have only a few requests, so none can make the lin
 servers have places of their own.
 """
 
-from splitledger.concurrency import now_s
 from splitledger.config.node import role_of
 from splitledger.config.timing import PLACE_S
+from splitledger.system.concurrency import now_s
 
 PLACES = 2
 

@@ -13,7 +13,6 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from splitledger.concurrency import now_s, race
 from splitledger.config.node import role_of
 from splitledger.config.timing import (
     CLOSED_WRITE_S,
@@ -40,7 +39,6 @@ from splitledger.jobs.reopen_requests import ReopenRequests
 from splitledger.jobs.start import ForOneJob
 from splitledger.ledger.client import EtcdLedger, members_nearest_first
 from splitledger.ledger.succession import until_replaced
-from splitledger.outcomes import Flag
 from splitledger.protocol.notices import (
     MOST_WORDS,
     Enrolled,
@@ -59,6 +57,8 @@ from splitledger.storage.log_end import LogEnd
 from splitledger.storage.queue_log import BookmarkFile
 from splitledger.storage.readings import Readings, has_decayed
 from splitledger.storage.roll import write_roll
+from splitledger.system.concurrency import now_s, race
+from splitledger.system.outcomes import Flag
 from splitledger.transport.door import Door
 from splitledger.transport.resting import stir
 from splitledger.trunk.share import Closing, Share, reserve_path

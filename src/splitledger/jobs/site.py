@@ -12,7 +12,6 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Literal
 
-from splitledger.concurrency import now_s
 from splitledger.config.timing import (
     ENDED_SCRUB_S,
     FAILED_APART_S,
@@ -38,10 +37,11 @@ from splitledger.jobs.folders import (
 from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.jobs.site_gauges import SiteGauges
 from splitledger.jobs.twins import Twins
-from splitledger.outcomes import Outcome
 from splitledger.protocol.alliance import Alliance
 from splitledger.protocol.notices import Answer, Inheritance, SiteReport
 from splitledger.protocol.queue import Queued
+from splitledger.system.concurrency import now_s
+from splitledger.system.outcomes import Outcome
 
 log = logging.getLogger(__name__)
 

@@ -12,11 +12,11 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from splitledger.concurrency import Waits
 from splitledger.config.timing import METRICS_EVERY_S
 from splitledger.hospital.gauges import add_progress, of_the_site, write_metrics
 from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.protocol.queue import Queued
+from splitledger.system.concurrency import Waits
 from splitledger.transport.trust import Trust
 
 _STAYS = re.compile(rb"^(splitledger_site_stays\{.*\}) .*$", re.MULTILINE)

@@ -9,15 +9,15 @@ import contextlib
 import logging
 from collections.abc import Awaitable, Callable
 
-from splitledger.concurrency import now_s
 from splitledger.config.timing import FAILING_APART_S
 from splitledger.errors import BadInputError, FatalError, is_passing
 from splitledger.jobs import consent
 from splitledger.jobs.duties import Duty, Node, Work
 from splitledger.jobs.folders import policy_of
 from splitledger.jobs.site import Site
-from splitledger.outcomes import Outcome
 from splitledger.protocol.queue import Queued
+from splitledger.system.concurrency import now_s
+from splitledger.system.outcomes import Outcome
 
 log = logging.getLogger(__name__)
 

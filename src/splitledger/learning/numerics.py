@@ -12,8 +12,8 @@ another is computed in other processes: see `trunk/forks.py`.
 import os
 import sys
 
-from splitledger.allocator import keep_freed_memory
 from splitledger.config.numerics import Kernels
+from splitledger.system.allocator import keep_freed_memory
 
 _THREADS = {
     # Unlike `torch.set_num_threads`, these hold in every thread from its first instruction.

@@ -28,7 +28,6 @@ from typing import NamedTuple
 
 import aiohttp
 
-from splitledger.concurrency import Signal, now_s
 from splitledger.config.node import NodeConfig, host_of
 from splitledger.config.timing import (
     GIVE_UP_S,
@@ -58,6 +57,7 @@ from splitledger.protocol.ports import (
     LedgerUnavailableError,
     TrimmedError,
 )
+from splitledger.system.concurrency import Signal, now_s
 from splitledger.transport.resting import is_resting
 
 

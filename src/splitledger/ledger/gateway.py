@@ -17,7 +17,6 @@ import msgspec
 from aiohttp.abc import AbstractResolver, ResolveResult
 from msgspec import Struct
 
-from splitledger.concurrency import race
 from splitledger.ledger.layout import (
     BOOTSTRAP_KEY,
     BOOTSTRAP_REVISION,
@@ -27,6 +26,7 @@ from splitledger.ledger.layout import (
     read_bootstrap,
 )
 from splitledger.protocol.ports import DamagedError, LinkError
+from splitledger.system.concurrency import race
 from splitledger.transport.routes import Names
 
 Reply = TypeVar("Reply")

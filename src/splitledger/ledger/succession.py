@@ -9,11 +9,11 @@ import contextlib
 from collections.abc import Awaitable, Callable, Iterable
 from typing import NoReturn
 
-from splitledger.concurrency import race
 from splitledger.config.timing import GIVE_UP_S, LOOK_S
 from splitledger.identity.credentials import Credentials
 from splitledger.identity.revocations import Revocations
 from splitledger.ledger.gateway import Gateway, MemberError, open_session
+from splitledger.system.concurrency import race
 from splitledger.transport.resting import doze
 
 

@@ -5,7 +5,7 @@ import time
 
 import psutil
 
-from splitledger.control_groups import core_quotas
+from splitledger.system.control_groups import core_quotas
 
 
 class Cores:

@@ -6,8 +6,8 @@ import contextlib
 from collections.abc import Iterator
 from typing import NoReturn
 
-from splitledger.concurrency import now_s
 from splitledger.config.timing import ABSENT_S, GRACE_S, LEAST_TRANSFER_S, PULSE_S, SUSPECT_S
+from splitledger.system.concurrency import now_s
 from splitledger.transport.resting import until_stirred
 
 

@@ -17,7 +17,6 @@ from pathlib import Path
 import psutil
 from msgspec.structs import replace
 
-from splitledger.allocator import give_back_freed_memory
 from splitledger.config.job import USUAL_MEMORY_MIB, Job
 from splitledger.errors import BadInputError
 from splitledger.hospital.starts import FEWEST_KEPT, keeps_starts
@@ -42,6 +41,7 @@ from splitledger.protocol.disk_needs import (
 from splitledger.protocol.groups import bytes_for_groups
 from splitledger.protocol.models import ModelError, TrunkSizes
 from splitledger.protocol.rounds import history_bytes
+from splitledger.system.allocator import give_back_freed_memory
 from splitledger.trunk.aggregation.versions import LATELY_KEPT, SCORERS_KEPT
 from splitledger.trunk.capacity import FEWEST_PASSES, budget_mib_for
 from splitledger.trunk.forks import beside_a_pass, beside_the_rounds

@@ -23,8 +23,8 @@ from importlib.util import find_spec
 from pathlib import Path
 from typing import NamedTuple
 
+from splitledger.system.whole_files import copy_whole, write_whole
 from splitledger.transport.session import compiled
-from splitledger.whole_files import copy_whole, write_whole
 
 QUICK_RELEASE = (3, 2)
 _LIBRARY = "libssl.so.3"

@@ -11,7 +11,6 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import race, stop
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import LOOK_S, RETRY_S
@@ -31,6 +30,7 @@ from splitledger.protocol.messages import (
 )
 from splitledger.protocol.ports import DeclinedError, LinkError, M
 from splitledger.protocol.snapshots import MOST_MARKS, Snapshot
+from splitledger.system.concurrency import race, stop
 from splitledger.transport.network import TlsNetwork
 
 _SEE_JOBS = "A later job's folder is jobs/NAME: see `splitledger jobs DIR`."

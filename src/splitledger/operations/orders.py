@@ -14,7 +14,6 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
-from splitledger.concurrency import now_s
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.names import name_problem
 from splitledger.config.timing import MIRRORS_PATIENCE_S, ORDER_PATIENCE_S, RETRY_S
@@ -40,6 +39,7 @@ from splitledger.protocol.roster import FEWEST_STAYING, ZONES_NOT_IN_FORCE
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.storage.files import files_in, is_in_use, make_folder, write_durably
+from splitledger.system.concurrency import now_s
 
 T = TypeVar("T")
 Args = TypeVarTuple("Args")

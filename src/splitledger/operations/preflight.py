@@ -21,7 +21,6 @@ from typing import Literal, NamedTuple
 import psutil
 from msgspec.structs import replace
 
-from splitledger import extras
 from splitledger.config.files import read_toml
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
@@ -45,6 +44,7 @@ from splitledger.protocol.models import ModelError, NonFiniteError
 from splitledger.storage.files import is_in_use, make_folder, write_durably
 from splitledger.storage.queue_log import has_a_queue
 from splitledger.storage.room import LEAST_FREE_BYTES
+from splitledger.system import extras
 from splitledger.transport.trust import Trust
 
 _SLOW_SYNC_S = 0.05
@@ -295,9 +295,9 @@ class _Machine:
         return words
 
     def _network(self) -> str:
-        from splitledger.crashes import check_in_child
         from splitledger.learning.network.building import network_of
         from splitledger.learning.trunk import sizes_of
+        from splitledger.node.crashes import check_in_child
         from splitledger.trunk.process import check_budget
 
         check_in_child(self._job, self._findings, self._config.name, self._config.threads)

@@ -9,7 +9,6 @@ import contextlib
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from splitledger.concurrency import Waits, every, now_s
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.hospital.egress import EgressFile
 from splitledger.identity.credentials import Credentials
@@ -17,6 +16,7 @@ from splitledger.protocol.entries import Begin, encode
 from splitledger.protocol.messages import MAX_PROBE_PIECES, PROBE_PIECE_BYTES, Content, Probe, Terms
 from splitledger.protocol.ports import DeclinedError, Departure, Egress, LinkError
 from splitledger.protocol.steps import digest
+from splitledger.system.concurrency import Waits, every, now_s
 from splitledger.transport.network import OtherJobError, TlsNetwork
 from splitledger.transport.routes import Routes
 

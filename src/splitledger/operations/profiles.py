@@ -15,7 +15,7 @@ import msgspec
 from splitledger.config.job import Job
 from splitledger.config.numerics import Kernels
 from splitledger.learning import numerics
-from splitledger.process import dying_with_us
+from splitledger.node.process import dying_with_us
 
 _SMALL_PASS_S = 0.25  # the rest of a step takes about as long
 _MOST_STUDIES = 8  # in a timed pass, to keep the measurement short

@@ -44,7 +44,7 @@ from splitledger.learning.network.traits import traits_of
 from splitledger.learning.network.user_code import code_digest, copy_code, folder_of
 from splitledger.operations.layout import check_layout
 from splitledger.operations.sizing import as_begun, in_words, sized
-from splitledger.whole_files import copy_whole, make_folder, write_whole
+from splitledger.system.whole_files import copy_whole, make_folder, write_whole
 
 log = logging.getLogger(__name__)
 
@@ -184,9 +184,9 @@ def tried(job: Job, path: Path, machine: Machine | None, is_new: bool) -> Job:
         refuse_idle_keys(job, path, traits_of(job))
         _tell_of_the_history(job, is_new and job.total_steps > _FEW_STEPS)
         return job
-    from splitledger.crashes import in_child
     from splitledger.learning.network.lacking_files import listing_files, require_files_listed
     from splitledger.learning.trunk import sizes_of
+    from splitledger.node.crashes import in_child
     from splitledger.results.export import export_warning
     from splitledger.trunk.process import check_budget
 
@@ -231,8 +231,8 @@ def tried(job: Job, path: Path, machine: Machine | None, is_new: bool) -> Job:
 
 def _has_what_it_builds_from(job: Job) -> bool:
     """An operator's machine need not have all that the code imports or reads."""
-    from splitledger.crashes import in_child
     from splitledger.learning.network.lacking_files import require_what_it_builds_from
+    from splitledger.node.crashes import in_child
 
     try:
         return bool(in_child(require_what_it_builds_from, job))

@@ -34,7 +34,6 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import every, now_s
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import MEMBERS
 from splitledger.config.timing import LOSS_NOTICED_S, ORDER_PATIENCE_S, RETRY_S
@@ -53,6 +52,7 @@ from splitledger.protocol.queue import FIRST
 from splitledger.protocol.release import QUEUE
 from splitledger.protocol.roster import Roster
 from splitledger.storage.files import exclusive
+from splitledger.system.concurrency import every, now_s
 
 Survey = Mapping[str, Status | None]
 

@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from splitledger.config.chosen import MOST_IN_FLIGHT, Chosen, Machine, left_open, only
 from splitledger.config.job import USUAL_IN_FLIGHT, USUAL_MEMORY_MIB, Job
 from splitledger.config.network import STAND_IN
-from splitledger.process import NODE_BYTES
+from splitledger.node.process import NODE_BYTES
 from splitledger.protocol.groups import bytes_for_groups, usual_members
 from splitledger.protocol.models import TrunkSizes
 from splitledger.protocol.timetable import FEWEST_RUNNING

@@ -84,7 +84,7 @@ def read_scans(
     import numpy as np
 
     from splitledger.data.images import read_scan
-    from splitledger.data.sources import packed
+    from splitledger.data.study import packed
     from splitledger.data.variables import values_of
 
     about = about_of(Path(model))

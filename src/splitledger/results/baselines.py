@@ -56,7 +56,7 @@ from splitledger.results import places
 from splitledger.results.model import OwnModel
 from splitledger.results.records import past_at, with_secret
 from splitledger.storage.files import exclusive, lock_path, write_durably
-from splitledger.whole_files import DRAFT, make_folder
+from splitledger.system.whole_files import DRAFT, make_folder
 
 Kind = Literal["pooled", "local"]
 

@@ -16,6 +16,7 @@ from splitledger.config.scans import SPLITS, Scans
 from splitledger.data import answers, patients, repeats, sources, variables
 from splitledger.data.marked_splits import MarkedSplits
 from splitledger.data.own_studies import require_understood, some_of
+from splitledger.data.study import Study
 from splitledger.data.tables import YES_OR_NO
 from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError
@@ -125,7 +126,7 @@ def lines(name: str, counts: dict[str, Any]) -> Iterator[str]:
         yield f"{variable}: {', '.join(f'{key} {_spelt(each)}' for key, each in own.items())}."
 
 
-def _of_inputs(studies: list[sources.Study], packing: Packing) -> dict[str, Any]:
+def _of_inputs(studies: list[Study], packing: Packing) -> dict[str, Any]:
     """Counts the views and the variables, if the job has any."""
     found: dict[str, Any] = {}
     if packing.views > 1:

@@ -30,7 +30,7 @@ from splitledger.protocol.steps import digest
 from splitledger.results.about import ONLY_GREY
 from splitledger.results.exported import EXTERNAL, ExportedModel
 from splitledger.results.model import TrainedModel
-from splitledger.whole_files import DRAFT, copy_whole, make_folder
+from splitledger.system.whole_files import DRAFT, copy_whole, make_folder
 
 NewScans = dict[str, Decode]  # by name
 Model = TrainedModel | ExportedModel

@@ -11,7 +11,6 @@ import logging
 from pathlib import Path
 
 from splitledger.audit.log import Log, read_facts
-from splitledger.concurrency import Waits, every
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig, role_of
@@ -31,6 +30,7 @@ from splitledger.protocol.ports import LinkError
 from splitledger.protocol.steps import first_chain_hash
 from splitledger.storage.files import files_in, part_path
 from splitledger.storage.mirror import folder_in
+from splitledger.system.concurrency import Waits, every
 from splitledger.transport.network import TlsNetwork
 
 _WITNESSES = 2  # servers, as the facts that one tells a hospital are not signed

@@ -16,7 +16,6 @@ from typing import NamedTuple, TypeVar
 from splitledger.audit import disks
 from splitledger.audit.log import Log, read_facts
 from splitledger.audit.snapshots import load_part
-from splitledger.concurrency import Waits, every, now_s
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
@@ -37,6 +36,7 @@ from splitledger.protocol.retries import doubt_about_closed
 from splitledger.protocol.snapshots import Snapshot, Standing, default_snapshot
 from splitledger.storage.files import files_in, part_path
 from splitledger.storage.records import records_path
+from splitledger.system.concurrency import Waits, every, now_s
 from splitledger.transport.network import OpeningError, TlsNetwork
 
 log = logging.getLogger(__name__)

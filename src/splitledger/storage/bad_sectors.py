@@ -9,9 +9,9 @@ import errno
 import os
 from pathlib import Path
 
-from splitledger.concurrency import now_s
 from splitledger.config.timing import BAD_SECTOR_S
 from splitledger.storage.sqlite_pages import PAGE_BYTES, read_page
+from splitledger.system.concurrency import now_s
 
 OF_THE_MEDIUM = (errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.ENODATA)
 

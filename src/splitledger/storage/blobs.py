@@ -30,15 +30,15 @@ import msgspec
 import numpy as np
 from blake3 import blake3
 
-from splitledger.buffers import Recycler, aligned_buffer
-from splitledger.concurrency import Signal
 from splitledger.protocol import chunks
 from splitledger.protocol.models import Allocate, Buffer
 from splitledger.protocol.ports import Fill, Take
 from splitledger.protocol.steps import DIGEST_BYTES, Blob
 from splitledger.storage.files import drop_from_cache, files_in, make_folder, sync_folder
 from splitledger.storage.stamps import Stamp, stamp_in, stamp_of
-from splitledger.threads import Threads
+from splitledger.system.buffers import Recycler, aligned_buffer
+from splitledger.system.concurrency import Signal
+from splitledger.system.threads import Threads
 
 log = logging.getLogger(__name__)
 

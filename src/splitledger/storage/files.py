@@ -13,15 +13,15 @@ from typing import TypeVar
 
 import filelock
 
-from splitledger.concurrency import Waits
 from splitledger.config.timing import FOLDER_LOCK_S, LOOK_S
 from splitledger.errors import BadInputError
 from splitledger.protocol.chunks import chunks_of
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.steps import digest
-from splitledger.whole_files import files_in as files_in
-from splitledger.whole_files import make_folder as make_folder
-from splitledger.whole_files import sync_folder as sync_folder
+from splitledger.system.concurrency import Waits
+from splitledger.system.whole_files import files_in as files_in
+from splitledger.system.whole_files import make_folder as make_folder
+from splitledger.system.whole_files import sync_folder as sync_folder
 
 log = logging.getLogger(__name__)
 

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 import psutil
 
-from splitledger import control_groups
+from splitledger.system import control_groups
 
 # By the controller's name, which is empty in version 2: the limit, the use, and the page cache.
 _FILES = {

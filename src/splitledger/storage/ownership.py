@@ -10,7 +10,6 @@ import logging
 from collections.abc import AsyncIterator
 from pathlib import Path
 
-from splitledger.concurrency import Waits
 from splitledger.errors import StartAgainError
 from splitledger.protocol.ports import DamagedError
 from splitledger.storage.files import files_in, move_aside, read_line, with_checksum, write_durably
@@ -21,6 +20,7 @@ from splitledger.storage.records import (
     record_files,
     records_path,
 )
+from splitledger.system.concurrency import Waits
 
 log = logging.getLogger(__name__)
 

@@ -15,7 +15,6 @@ from pathlib import Path
 
 import msgspec
 
-from splitledger.concurrency import Signal
 from splitledger.protocol.alliance import Alliance, Record, chain_after
 from splitledger.protocol.entries import encode
 from splitledger.protocol.notices import Imported, Notice, decode_notice
@@ -27,6 +26,7 @@ from splitledger.storage.files import (
     with_checksum,
     write_durably,
 )
+from splitledger.system.concurrency import Signal
 
 _REREAD_RECORDS = 16  # by each `save`
 

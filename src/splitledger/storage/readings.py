@@ -16,7 +16,6 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
-from splitledger.concurrency import Signal, now_s
 from splitledger.config.timing import READING_COUNTS_S, READING_PATIENCE_S
 from splitledger.protocol.entries import TRUNK, Part, decode_entry
 from splitledger.protocol.ports import DamagedError
@@ -24,6 +23,7 @@ from splitledger.protocol.steps import DIGEST_BYTES
 from splitledger.storage.blobs import blob_at, blob_folder
 from splitledger.storage.files import drop_from_cache, files_in, part_path
 from splitledger.storage.records import RecordImage, RecordReader, record_files
+from splitledger.system.concurrency import Signal, now_s
 
 _COUNTS_PER_SECOND_S = 20  # of reading, so that a script's questions keep no large disk busy
 

@@ -20,7 +20,6 @@ from pathlib import Path
 
 from blake3 import blake3
 
-from splitledger.concurrency import Waits
 from splitledger.errors import StartAgainError
 from splitledger.protocol.ports import DamagedError, Row
 from splitledger.storage import sqlite_image, sqlite_pages
@@ -37,7 +36,8 @@ from splitledger.storage.files import (
     write_durably,
 )
 from splitledger.storage.memory import available_bytes
-from splitledger.threads import Threads
+from splitledger.system.concurrency import Waits
+from splitledger.system.threads import Threads
 
 log = logging.getLogger(__name__)
 

@@ -8,9 +8,9 @@ import math
 import shutil
 from pathlib import Path
 
-from splitledger.concurrency import now_s
 from splitledger.config.timing import RETRY_S, ROOM_EVERY_S, ROOM_NOTICE_S
 from splitledger.protocol.messages import Disk
+from splitledger.system.concurrency import now_s
 
 log = logging.getLogger(__name__)
 

@@ -11,11 +11,11 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import NoReturn
 
-from splitledger.concurrency import Waits
 from splitledger.config.timing import REPAIR_S
 from splitledger.errors import StartAgainError
 from splitledger.protocol.ports import Row
 from splitledger.storage.records import SqliteRecords, records_path
+from splitledger.system.concurrency import Waits
 
 Stamp = tuple[int, int, int, int]
 

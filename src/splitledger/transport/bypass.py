@@ -7,8 +7,8 @@ goes by its last attempt at each direct link.
 import random
 from collections.abc import Callable
 
-from splitledger.concurrency import now_s
 from splitledger.config.timing import SUSPECT_S
+from splitledger.system.concurrency import now_s
 from splitledger.transport.tunnels import Tunnels
 
 DIRECT = ""

@@ -21,13 +21,13 @@ from collections.abc import Iterator
 
 import msgspec
 
-from splitledger.buffers import aligned_buffer
 from splitledger.config.timing import KEEPALIVE_S, REST_TICK_S, timing
 from splitledger.identity.certificates import Certificate
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import Failure, Message
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.ports import DeclinedError, LinkError, M
+from splitledger.system.buffers import aligned_buffer
 from splitledger.transport.tls import PUMPED_BYTES, TlsSocket
 
 MAX_MESSAGE_BYTES = 2 << 20  # a hospital must be able to read the list of all snapshots

@@ -15,9 +15,9 @@ import math
 import socket
 from collections.abc import Awaitable, Callable
 
-from splitledger.concurrency import now_s
 from splitledger.config.timing import FEWER_LANES_S, KEEPALIVE_S, LOOK_S, REUSE_S
 from splitledger.protocol.ports import LinkError
+from splitledger.system.concurrency import now_s
 from splitledger.transport.channel import TlsChannel
 
 log = logging.getLogger(__name__)

@@ -18,7 +18,6 @@ import socket
 import struct
 from collections.abc import Callable, Iterable
 
-from splitledger.concurrency import now_s, race
 from splitledger.config.node import role_of
 from splitledger.config.timing import HERE_S, RETRY_AT_ONCE_S, RETRY_SOON_S
 from splitledger.identity.credentials import Credentials
@@ -26,6 +25,7 @@ from splitledger.protocol.messages import AskRenewal, Departures, Message, Other
 from splitledger.protocol.ports import Channel, Handler, LinkError
 from splitledger.protocol.release import QUEUE, job_in
 from splitledger.protocol.sightings import Roll, has_stopped
+from splitledger.system.concurrency import now_s, race
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.renewals import RenewalRelay

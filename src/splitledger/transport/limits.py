@@ -17,10 +17,10 @@ import math
 import re
 from collections.abc import AsyncIterator, Iterator
 
-from splitledger.concurrency import now_s
 from splitledger.config.node import role_of
 from splitledger.config.timing import HANDSHAKE_S, HANDSHAKES_OWED_S, REJECTIONS_EVERY_S
 from splitledger.protocol.ports import LinkError
+from splitledger.system.concurrency import now_s
 from splitledger.transport.channel import TlsChannel
 
 log = logging.getLogger(__name__)

@@ -22,7 +22,6 @@ from collections.abc import AsyncIterator, Callable, Mapping
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import every, first_cause, now_s
 from splitledger.config.job import MEMBERS
 from splitledger.config.limits import Limits
 from splitledger.config.node import NodeConfig, role_of
@@ -65,6 +64,7 @@ from splitledger.protocol.ports import (
 )
 from splitledger.protocol.release import NUMBERS, RELEASE, job_in, label_of
 from splitledger.protocol.sightings import Sightings
+from splitledger.system.concurrency import every, first_cause, now_s
 from splitledger.transport import session
 from splitledger.transport.allowance import Allowance
 from splitledger.transport.bypass import Bypass

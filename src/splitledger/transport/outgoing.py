@@ -5,11 +5,11 @@ from array import array
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 
-from splitledger.concurrency import both
 from splitledger.config.timing import SERVER_SILENCE_S
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.pieces import KEEPALIVE
 from splitledger.protocol.ports import Channel
+from splitledger.system.concurrency import both
 from splitledger.transport import session
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.link import READY, SENT, Link, Path, Sender

@@ -15,9 +15,9 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Generic, NamedTuple, TypeVar
 
-from splitledger.concurrency import race
 from splitledger.config.timing import timing
 from splitledger.protocol.ports import Channel, LinkError
+from splitledger.system.concurrency import race
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.session import Session
 from splitledger.transport.tls import PUMPS, TlsSocket

@@ -14,8 +14,8 @@ import contextvars
 import random
 from collections.abc import Iterator
 
-from splitledger.concurrency import Signal, now_s
 from splitledger.config.timing import REST_AFTER_S, REST_TICK_S
+from splitledger.system.concurrency import Signal, now_s
 
 
 class _Rest:

@@ -16,10 +16,10 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import unquote, urlsplit
 
-from splitledger.concurrency import now_s
 from splitledger.config.node import split_address
 from splitledger.config.timing import NAME_FRESH_S, timing
 from splitledger.protocol.ports import LinkError
+from splitledger.system.concurrency import now_s
 
 _MAX_ANSWER_BYTES = 1 << 14
 _LOOK_UPS = ThreadPoolExecutor(4, "names")

@@ -15,7 +15,7 @@ from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, copied_to_memory
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.release import WIRE_LABEL
-from splitledger.threads import Threads, never_preempt
+from splitledger.system.threads import Threads, never_preempt
 from splitledger.transport.session import Session, Sessions, sessions_with
 from splitledger.transport.tuning import Tuning
 

@@ -10,7 +10,6 @@ import re
 import weakref
 from collections.abc import Callable
 
-from splitledger.concurrency import now_s
 from splitledger.config.timing import RETRY_REJECTED_S, timing
 from splitledger.errors import BadInputError
 from splitledger.identity.certificates import Certificate
@@ -18,6 +17,7 @@ from splitledger.identity.credentials import RENEW, Credentials
 from splitledger.identity.revocations import Revocations
 from splitledger.protocol.messages import Programs
 from splitledger.protocol.ports import DeclinedError, LinkError
+from splitledger.system.concurrency import now_s
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.resting import stir
 

@@ -15,11 +15,11 @@ import socket
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
-from splitledger.concurrency import Signal, both, now_s, race
 from splitledger.config.node import role_of
 from splitledger.config.timing import CHECK_IN_EVERY_S, LOOK_S, REST_TICK_S, timing
 from splitledger.protocol.messages import Content, OfferTunnel, Tunnel
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network
+from splitledger.system.concurrency import Signal, both, now_s, race
 from splitledger.transport.resting import doze, is_resting, until_stirred
 
 _PIECE_BYTES = 31 << 10  # a channel can receive while it sends a frame that is so small

@@ -12,7 +12,6 @@ import math
 import random
 from collections.abc import Awaitable, Callable
 
-from splitledger.concurrency import Waits, now_s, race
 from splitledger.config.timing import (
     CORE_REVOCATIONS_EVERY_S,
     EXPIRY_WARNING_EVERY_S,
@@ -24,6 +23,7 @@ from splitledger.config.timing import (
 from splitledger.identity.credentials import RENEW
 from splitledger.protocol.messages import Revoked
 from splitledger.protocol.ports import LinkError
+from splitledger.system.concurrency import Waits, now_s, race
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.resting import doze
 

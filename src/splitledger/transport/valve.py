@@ -29,9 +29,9 @@ import weakref
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from splitledger.concurrency import both
 from splitledger.config.limits import Limits
 from splitledger.protocol.ports import LinkError
+from splitledger.system.concurrency import both
 from splitledger.transport.allowance import CREDIT_S, Allowance, Way
 from splitledger.transport.routes import until_readable
 

@@ -9,9 +9,9 @@ import asyncio
 import contextlib
 from collections.abc import Iterator
 
-from splitledger.concurrency import now_s, race
 from splitledger.config.timing import KEEPALIVE_S
 from splitledger.protocol.messages import Departures
+from splitledger.system.concurrency import now_s, race
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.resting import is_resting, until_stirred
 

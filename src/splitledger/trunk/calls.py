@@ -18,7 +18,7 @@ from collections.abc import Callable, Generator
 from typing import Any, NamedTuple, ParamSpec
 
 from splitledger.config.timing import LOOK_S
-from splitledger.process import given_up
+from splitledger.node.process import given_up
 from splitledger.protocol.ports import Args, R
 
 P = ParamSpec("P")

@@ -5,7 +5,7 @@ import math
 
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig, host_of
-from splitledger.process import NODE_BYTES, usable_memory_bytes
+from splitledger.node.process import NODE_BYTES, usable_memory_bytes
 from splitledger.protocol.budget import budget_for, for_rounds
 from splitledger.protocol.models import TrunkSizes
 from splitledger.trunk.forks import beside_a_pass, beside_the_rounds

@@ -4,10 +4,10 @@ import asyncio
 import logging
 from dataclasses import dataclass
 
-from splitledger.concurrency import Signal
 from splitledger.config.timing import RETRY_S
 from splitledger.protocol.entries import Differed
 from splitledger.protocol.verdicts import describe, doubts_after
+from splitledger.system.concurrency import Signal
 from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.log.reader import LogReader
 

@@ -24,12 +24,11 @@ from typing import TYPE_CHECKING, Any, NoReturn
 
 import msgspec
 
-from splitledger.allocator import give_back_freed_memory, keep_heap_small
 from splitledger.config.job import Job
 from splitledger.errors import BadInputError, FatalError, is_passing
 from splitledger.learning import numerics
 from splitledger.monitoring.logs import LogFormat, start_logging
-from splitledger.process import PASS_NICENESS, dying_with_us, yield_by
+from splitledger.node.process import PASS_NICENESS, dying_with_us, yield_by
 from splitledger.protocol.entries import TRUNK, Begin
 from splitledger.protocol.models import (
     Buffer,
@@ -39,6 +38,7 @@ from splitledger.protocol.models import (
     RoundFacts,
     TrunkSizes,
 )
+from splitledger.system.allocator import give_back_freed_memory, keep_heap_small
 from splitledger.trunk import shared_memory
 from splitledger.trunk.calls import Call, Wait, blocking
 
@@ -212,9 +212,9 @@ def _build(job: Job, start: bytes | None) -> tuple["Trunk", Built]:
     numerics.pin(job.numerics.trunk)
     keep_heap_small()
     gc.disable()  # a fifth of the time that PyTorch takes to import is spent looking for garbage
-    from splitledger.crashes import check_in_child
     from splitledger.learning.terms import own_terms
     from splitledger.learning.trunk import Trunk, sizes_of
+    from splitledger.node.crashes import check_in_child
 
     gc.freeze()
     gc.enable()

@@ -42,9 +42,8 @@ from splitledger.config.numerics import PORTABLE
 from splitledger.config.timing import LOOK_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning.adding import add_up, is_halted, served_of
-from splitledger.memory_files import memory_file
 from splitledger.monitoring.logs import started_as
-from splitledger.process import dying_with_us
+from splitledger.node.process import dying_with_us
 from splitledger.protocol.budget import room_bytes
 from splitledger.protocol.entries import Begin
 from splitledger.protocol.models import (
@@ -62,6 +61,7 @@ from splitledger.protocol.models import (
 )
 from splitledger.protocol.ports import R
 from splitledger.protocol.steps import digest
+from splitledger.system.memory_files import memory_file
 from splitledger.transport.routes import until_readable
 from splitledger.trunk import shared_memory
 from splitledger.trunk.calls import Call, Wait, blocking

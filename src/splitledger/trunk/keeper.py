@@ -14,8 +14,6 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from splitledger.buffers import Recycler
-from splitledger.concurrency import Waits, every, now_s, race
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
 from splitledger.config.timing import (
@@ -47,6 +45,8 @@ from splitledger.protocol.rights import may_open
 from splitledger.protocol.rounds import KeptHistory
 from splitledger.protocol.sightings import Sightings
 from splitledger.protocol.steps import MOST_NUMBER
+from splitledger.system.buffers import Recycler
+from splitledger.system.concurrency import Waits, every, now_s, race
 from splitledger.trunk.aggregation.snapshots import Snapshots
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.feeds import Feeds

@@ -10,7 +10,6 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import Waits, first_cause, now_s, race
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job, load_job
 from splitledger.config.node import NodeConfig
@@ -22,8 +21,7 @@ from splitledger.learning.network.approval import require_code
 from splitledger.ledger.client import EtcdLedger, members_nearest_first
 from splitledger.ledger.succession import until_replaced
 from splitledger.monitoring.cores import Cores
-from splitledger.outcomes import Flag, is_raised, tell_parent
-from splitledger.process import ThreadWorkers, live_in
+from splitledger.node.process import ThreadWorkers, live_in
 from splitledger.protocol.budget import holds_a_pass, left_by_rounds
 from splitledger.protocol.machines import FEWEST_ZONES, Machines
 from splitledger.protocol.models import ModelError, TrunkSizes
@@ -44,6 +42,8 @@ from splitledger.storage.roll import read_roll
 from splitledger.storage.room import Gauge
 from splitledger.storage.stamps import WatchedRecords, stamp_of
 from splitledger.storage.stored_note import StoredNote
+from splitledger.system.concurrency import Waits, first_cause, now_s, race
+from splitledger.system.outcomes import Flag, is_raised, tell_parent
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.routes import is_inbox
 from splitledger.transport.upkeep import keep_up, watch

@@ -8,7 +8,6 @@ import math
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import now_s, race
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
 from splitledger.config.timing import (
@@ -56,6 +55,7 @@ from splitledger.protocol.rights import may_propose
 from splitledger.protocol.screening import could_count
 from splitledger.protocol.stages import Stage
 from splitledger.protocol.timetable import Means, Situation, offer
+from splitledger.system.concurrency import now_s, race
 from splitledger.trunk.aggregation.checker import Checker
 from splitledger.trunk.aggregation.checks import Checks
 from splitledger.trunk.aggregation.pruning import Pruning

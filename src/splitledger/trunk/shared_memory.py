@@ -26,10 +26,10 @@ from pathlib import Path
 import numpy as np
 
 from splitledger.learning.layout import private_memory
-from splitledger.memory_files import memory_file
 from splitledger.protocol.budget import SMALL_BYTES
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.steps import digest
+from splitledger.system.memory_files import memory_file
 
 log = logging.getLogger(__name__)
 

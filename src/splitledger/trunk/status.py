@@ -3,7 +3,6 @@
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
-from splitledger.concurrency import Waits, now_s
 from splitledger.config.timing import ANSWER_S, CHECK_IN_EVERY_S
 from splitledger.protocol.budget import Budget
 from splitledger.protocol.messages import (
@@ -20,6 +19,7 @@ from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.release import NUMBERS
 from splitledger.protocol.sightings import Sightings, named
 from splitledger.protocol.stages import StepTimes
+from splitledger.system.concurrency import Waits, now_s
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
 

@@ -14,7 +14,6 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import now_s, race
 from splitledger.jobs import lifecycle
 from splitledger.protocol import job_life
 from splitledger.protocol import notices as said
@@ -22,6 +21,7 @@ from splitledger.protocol.entries import Retire
 from splitledger.protocol.ports import LedgerUnavailableError
 from splitledger.protocol.queue import CANCELLED, NO_SITE
 from splitledger.protocol.snapshots import Snapshot
+from splitledger.system.concurrency import now_s, race
 from tests.notices import plan
 from tests.simulation.queues.servers import Server
 from tests.simulation.queues.story import SITES, FakeOperator, Story

@@ -10,9 +10,9 @@ import itertools
 from types import SimpleNamespace
 from unittest import mock
 
-from splitledger.concurrency import race
 from splitledger.protocol import notices as said
 from splitledger.protocol.entries import Admit
+from splitledger.system.concurrency import race
 from tests.notices import FIRST
 from tests.simulation.queues import lives
 from tests.simulation.queues.lives import JobsOperator, Lives, facts_in

@@ -10,7 +10,6 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from splitledger.concurrency import Waits, first_cause, race
 from splitledger.config.job import MEMBERS
 from splitledger.jobs.queue_api import QueueApi
 from splitledger.jobs.queue_follower import QueueFollower
@@ -24,6 +23,7 @@ from splitledger.protocol.queue import Queued
 from splitledger.protocol.release import QUEUE
 from splitledger.storage.blobs import BlobStore
 from splitledger.storage.queue_log import Bookmark, QueueLog
+from splitledger.system.concurrency import Waits, first_cause, race
 from splitledger.trunk.keeper import Keeper, ServerPorts
 from splitledger.trunk.log import reader
 from splitledger.trunk.log.archive import Checkpoint, Logged

@@ -8,7 +8,6 @@ from collections.abc import Coroutine, Iterator
 from types import SimpleNamespace
 from unittest import mock
 
-from splitledger.concurrency import race
 from splitledger.config.job import MEMBERS, Job
 from splitledger.errors import FatalError
 from splitledger.jobs import queue_follower
@@ -21,6 +20,7 @@ from splitledger.protocol.generations import Generation
 from splitledger.protocol.messages import Addresses, CheckIn, Done
 from splitledger.protocol.release import QUEUE
 from splitledger.protocol.turns import labelled
+from splitledger.system.concurrency import race
 from splitledger.trunk.log import reader
 from tests.notices import FIRST, notice, plan, revoking
 from tests.simulation.members import Member, members_in

@@ -23,7 +23,6 @@ from splitledger.audit.replay.progress import Progress, keep_progress, read_prog
 from splitledger.audit.replay.workers import forked, run_tasks
 from splitledger.audit.sources.source import Source, open_source
 from splitledger.audit.verify.blobs import check_gradients
-from splitledger.concurrency import race
 from splitledger.config.folder import RunFolder
 from splitledger.data import drops
 from splitledger.errors import BadInputError, FatalError, FencedError, UncheckedError
@@ -35,6 +34,7 @@ from splitledger.learning.terms import own_terms
 from splitledger.protocol.entries import TRUNK, Closed, Saved
 from splitledger.protocol.models import HospitalModel, TrunkModel
 from splitledger.protocol.rounds import checkpoint_of
+from splitledger.system.concurrency import race
 
 OnStep = Callable[[int, int], None]  # is told the steps done, and their total
 _NOTICE_S = 30.0

@@ -12,7 +12,7 @@ from splitledger.audit.replay.tasks import (
 )
 from splitledger.audit.sources.source import Source
 from splitledger.hospital.state import HospitalState
-from splitledger.process import ThreadWorkers
+from splitledger.node.process import ThreadWorkers
 from splitledger.protocol.entries import Save, encode
 from splitledger.protocol.signatures import Signer
 from splitledger.protocol.steps import digest, of_the_gradient, private_digest

@@ -24,10 +24,10 @@ from collections.abc import Awaitable, Callable, Iterator, Sequence
 import msgspec
 
 from splitledger.audit.replay.tasks import Fetching, Made, Task
-from splitledger.concurrency import stop
 from splitledger.errors import FatalError
-from splitledger.memory_files import memory_file
 from splitledger.protocol.entries import encode
+from splitledger.system.concurrency import stop
+from splitledger.system.memory_files import memory_file
 
 _AHEAD_TASKS = 24  # for each worker
 _MESSAGE_BYTES = 1 << 16

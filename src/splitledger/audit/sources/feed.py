@@ -12,7 +12,6 @@ from splitledger.audit.findings import BrokenError, Findings
 from splitledger.audit.log import Log
 from splitledger.audit.models import open_hospital
 from splitledger.audit.sources.telling import ImpossibleError, Telling
-from splitledger.concurrency import Signal, Waits
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
 from splitledger.errors import FatalError
@@ -24,8 +23,9 @@ from splitledger.hospital.rebuilding import Recomputer
 from splitledger.hospital.servers import Servers
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
-from splitledger.process import ThreadWorkers
+from splitledger.node.process import ThreadWorkers
 from splitledger.protocol.ports import LinkError
+from splitledger.system.concurrency import Signal, Waits
 from splitledger.transport.network import TlsNetwork
 
 _TELLERS = 2  # a feed is not signed, so it is heard from this many servers

@@ -10,8 +10,6 @@ import msgspec
 
 from splitledger.audit.findings import BrokenError, Findings
 from splitledger.audit.log import Log, decide
-from splitledger.buffers import aligned_buffer
-from splitledger.concurrency import now_s
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import LOOK_S
 from splitledger.errors import FatalError
@@ -26,6 +24,8 @@ from splitledger.protocol.rounds import KeptHistory, checkpoint_of
 from splitledger.protocol.snapshots import Standing
 from splitledger.protocol.steps import Blob, digest, first_chain_hash, next_chain_hash
 from splitledger.storage.memory import available_bytes
+from splitledger.system.buffers import aligned_buffer
+from splitledger.system.concurrency import now_s
 from splitledger.transport.network import TlsNetwork
 from splitledger.trunk.log.archive import Logged
 

@@ -12,7 +12,7 @@ from typing import IO, Any
 
 import psutil
 
-from splitledger.cli import EPOCH
+from splitledger.cli.epochs import EPOCH
 from splitledger.config.folder import RunFolder
 from splitledger.errors import BadInputError, FatalError
 

@@ -170,12 +170,12 @@ def _names(first: Path, second: Path) -> tuple[str, str]:
 
 
 def _of_a_file(path: Path, is_kept: bool) -> tuple[Job, dict[str, "Site"]]:
-    from splitledger.crashes import in_child
     from splitledger.data.opening import inherited_sides
     from splitledger.learning.network.approval import load_approved_job
     from splitledger.learning.network.lacking_files import listing_files, require_files_listed
     from splitledger.learning.network.traits import traits_of
     from splitledger.learning.network.user_code import is_copied
+    from splitledger.node.crashes import in_child
     from splitledger.results.baselines import Site
     from splitledger.results.records import first_past
 

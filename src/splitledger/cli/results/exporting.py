@@ -7,7 +7,6 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from splitledger import extras
 from splitledger.cli.arguments import AsJson, prints_aside
 from splitledger.cli.results.shared import (
     PANEL,
@@ -26,6 +25,7 @@ from splitledger.config.node import NodeConfig, role_of
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
 from splitledger.results.about import ONNX, PROGRAM, WEIGHTS
+from splitledger.system import extras
 
 if TYPE_CHECKING:
     from splitledger.results.model import OwnModel

@@ -11,7 +11,7 @@ import typer
 
 from splitledger.errors import BadInputError
 from splitledger.results.about import PROGRAM
-from splitledger.whole_files import replacing
+from splitledger.system.whole_files import replacing
 
 if TYPE_CHECKING:
     from splitledger.results.baselines import KeptBaseline

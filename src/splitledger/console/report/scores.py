@@ -10,7 +10,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.hospital.metrics import Note, lines_of, notes_in
 from splitledger.learning.scores import summarise
 from splitledger.protocol.models import Scores
-from splitledger.whole_files import replacing
+from splitledger.system.whole_files import replacing
 
 _MOST_NAMED = 41  # hospitals along an axis
 _CURVE_POINTS = 50

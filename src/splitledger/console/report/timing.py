@@ -13,7 +13,7 @@ Span = tuple[float, float]
 
 
 def by_steady_clock(lines: Iterable[HistoryLine]) -> list[HistoryLine]:
-    """Returns the lines with the times of the launcher's logbook: see `clock.py`."""
+    """Returns the lines with the times of the launcher's logbook: see `system/clock.py`."""
     return [HistoryLine(line.time - line.clock_set_s, line.step_id, line.event) for line in lines]
 
 

@@ -13,7 +13,7 @@ from splitledger.audit.leakage.scans import ScanLeak
 from splitledger.audit.leakage.wiretap import Victim
 from splitledger.errors import BadInputError
 from splitledger.learning.tasks.guesses import SCALE, bound
-from splitledger.whole_files import replacing
+from splitledger.system.whole_files import replacing
 
 _PICTURED = 8
 

@@ -14,9 +14,9 @@ from rich.progress_bar import ProgressBar
 from rich.text import Text
 
 from splitledger.cluster.launcher import Cluster
-from splitledger.concurrency import now_s
 from splitledger.console.pace import Pace, outlook
 from splitledger.console.terminal.status import describe_steps, describe_waits, some_of
+from splitledger.system.concurrency import now_s
 
 _REFRESH_S = 0.5
 _PLAIN_EVERY_S = 5.0

@@ -16,7 +16,7 @@ from splitledger.console.certificates import certificate_warnings
 from splitledger.console.limited_by import for_now
 from splitledger.hospital.traffic import SentBytes, in_words
 from splitledger.monitoring.escaping import one_line
-from splitledger.process import waiting_for
+from splitledger.node.process import waiting_for
 from splitledger.protocol import verdicts
 from splitledger.protocol.entries import Limit
 from splitledger.protocol.limits import describe_rest

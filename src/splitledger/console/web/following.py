@@ -15,7 +15,6 @@ from pathlib import Path
 
 import msgspec
 
-from splitledger.concurrency import now_s
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.console.terminal.status import some_of
 from splitledger.console.web.overview import Notice, Overview
@@ -29,6 +28,7 @@ from splitledger.protocol.alliance import Alliance
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import RaftRole, Surroundings
 from splitledger.protocol.queue import Queued
+from splitledger.system.concurrency import now_s
 
 log = logging.getLogger(__name__)
 

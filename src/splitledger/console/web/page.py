@@ -15,7 +15,7 @@ from splitledger.console.web.overview import Overview
 from splitledger.console.web.store import Store
 from splitledger.console.web.watch import look_once
 from splitledger.errors import BadInputError, FatalError
-from splitledger.whole_files import replacing
+from splitledger.system.whole_files import replacing
 
 
 def page(store: Store | None = None) -> Iterator[str]:

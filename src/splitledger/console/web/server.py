@@ -24,7 +24,6 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from splitledger.concurrency import now_s
 from splitledger.config.node import split_address
 from splitledger.console import certificates
 from splitledger.console.web.following import Following
@@ -34,6 +33,7 @@ from splitledger.console.web.page import page
 from splitledger.console.web.store import Store
 from splitledger.console.web.watch import LOOK_EVERY_S
 from splitledger.errors import BadInputError
+from splitledger.system.concurrency import now_s
 
 _HEADERS = {
     "Cache-Control": "no-store",

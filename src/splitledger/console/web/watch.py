@@ -21,7 +21,6 @@ import msgspec
 from splitledger.audit.log import longest_copy
 from splitledger.cluster.drill import describe
 from splitledger.cluster.logbook import Logbook, logbook_path
-from splitledger.concurrency import Waits, both, now_s, race, stop
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.console.certificates import certificate_warnings
 from splitledger.console.web.at_hand import AtHand
@@ -40,6 +39,7 @@ from splitledger.protocol.messages import Examine, FetchLog, LookAround, Surroun
 from splitledger.protocol.ports import M
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import next_chain_hash
+from splitledger.system.concurrency import Waits, both, now_s, race, stop
 from splitledger.transport import upkeep
 
 log = logging.getLogger(__name__)

@@ -23,10 +23,10 @@ from splitledger.jobs.folders import folder_of, node_file_of
 from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.jobs.switching import programs
 from splitledger.jobs.switching.rehearsal import pytorch_for
-from splitledger.memory_files import memory_file
 from splitledger.monitoring.escaping import one_line
-from splitledger.outcomes import Notes
 from splitledger.protocol.release import RUNNING, Release, release_in
+from splitledger.system.memory_files import memory_file
+from splitledger.system.outcomes import Notes
 
 log = logging.getLogger(__name__)
 

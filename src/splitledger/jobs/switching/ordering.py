@@ -10,7 +10,6 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import every, now_s
 from splitledger.config.job import MEMBERS
 from splitledger.config.node import role_of
 from splitledger.config.timing import LOOK_S, ORDER_PATIENCE_S
@@ -27,6 +26,7 @@ from splitledger.protocol.ports import LinkError, OtherReleaseError
 from splitledger.protocol.release import QUEUE, RUNNING, Release, release_in
 from splitledger.protocol.sightings import latest
 from splitledger.protocol.switching import choice, objection
+from splitledger.system.concurrency import every, now_s
 
 
 class Survey(NamedTuple):

@@ -10,9 +10,9 @@ import importlib
 from importlib import metadata
 from pathlib import Path
 
-from splitledger import extras
 from splitledger.config.node import NodeConfig, load_node, role_of
 from splitledger.identity.credentials import Credentials
+from splitledger.system import extras
 
 _MODULES = {
     "hospital": ("jobs.serving", "hospital.process"),

@@ -10,7 +10,6 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import NamedTuple
 
-from splitledger.concurrency import now_s, race
 from splitledger.config.timing import (
     DISK_TRIED_S,
     FAILED_APART_S,
@@ -26,6 +25,7 @@ from splitledger.jobs.switching.programs import releases_folder
 from splitledger.protocol.messages import MOST_PROGRAMS
 from splitledger.protocol.release import RUNNING, Release
 from splitledger.protocol.switching import choice
+from splitledger.system.concurrency import now_s, race
 from splitledger.transport.resting import doze
 from splitledger.transport.trust import Trust
 

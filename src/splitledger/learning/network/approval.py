@@ -30,7 +30,7 @@ from splitledger.learning.network.user_code import (
     named_folders,
     sources,
 )
-from splitledger.whole_files import files_under
+from splitledger.system.whole_files import files_under
 
 log = logging.getLogger(__name__)
 

@@ -27,7 +27,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.network import STAND_IN, NetworkChoice
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
-from splitledger.whole_files import copy_whole, files_under
+from splitledger.system.whole_files import copy_whole, files_under
 
 PIP_FOLDERS = "site-packages", "dist-packages"
 

@@ -15,7 +15,6 @@ from typing import Any
 
 import msgspec
 
-from splitledger.concurrency import Signal, Waits, race
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import LOOK_S
@@ -23,6 +22,7 @@ from splitledger.identity.credentials import Credentials
 from splitledger.protocol.messages import Addresses
 from splitledger.protocol.release import QUEUE
 from splitledger.storage.files import make_folder, write_durably
+from splitledger.system.concurrency import Signal, Waits, race
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.renewals import keep_renewing
 from splitledger.transport.resting import doze, stir

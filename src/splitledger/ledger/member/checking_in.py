@@ -14,7 +14,6 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import now_s, race
 from splitledger.config.timing import (
     CHECK_IN_EVERY_S,
     HEARTBEAT_S,
@@ -25,6 +24,7 @@ from splitledger.ledger.gateway import Gateway, MemberError
 from splitledger.monitoring.delays import Pulse
 from splitledger.protocol.messages import Addresses, CheckIn, Delays
 from splitledger.protocol.ports import LinkError, Network
+from splitledger.system.concurrency import now_s, race
 from splitledger.transport.resting import doze, until_stirred
 
 

@@ -13,15 +13,15 @@ from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
-from splitledger.concurrency import stop
 from splitledger.config.job import MEMBERS
 from splitledger.config.node import NodeConfig, split_address
 from splitledger.errors import BadInputError
 from splitledger.identity.credentials import Credentials
 from splitledger.identity.revocations import Revocations
 from splitledger.ledger.member.pace import Pace
-from splitledger.memory_files import memory_file
-from splitledger.process import dying_with_us
+from splitledger.node.process import dying_with_us
+from splitledger.system.concurrency import stop
+from splitledger.system.memory_files import memory_file
 
 log = logging.getLogger(__name__)
 

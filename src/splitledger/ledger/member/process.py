@@ -24,7 +24,6 @@ from typing import Any, TypeVar
 import aiohttp
 from msgspec.structs import replace
 
-from splitledger.concurrency import now_s, race, stop
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import (
     CHECK_OWN_LOG_AT_REST_S,
@@ -58,10 +57,11 @@ from splitledger.ledger.member.slow_leader import keep_relieving, until_out_of_r
 from splitledger.ledger.member.startup import Startup
 from splitledger.ledger.patience import Patience
 from splitledger.ledger.succession import keep_entering, until_replaced
-from splitledger.process import ThreadWorkers, say_waiting, waiting_path
+from splitledger.node.process import ThreadWorkers, say_waiting, waiting_path
 from splitledger.protocol.messages import MAX_WAITING_CHARACTERS, Addresses, CheckIn
 from splitledger.protocol.ports import Network
 from splitledger.storage.files import exclusive
+from splitledger.system.concurrency import now_s, race, stop
 from splitledger.transport.resting import doze, may_rest, stir, until_stirred
 from splitledger.transport.trust import Trust
 

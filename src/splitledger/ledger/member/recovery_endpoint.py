@@ -28,7 +28,6 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from splitledger.concurrency import now_s
 from splitledger.config.node import Member, role_of, split_address
 from splitledger.config.timing import (
     LOG_TRANSFER_S,
@@ -41,6 +40,7 @@ from splitledger.identity.credentials import peer_certificate
 from splitledger.ledger.layout import Bootstrap
 from splitledger.ledger.member.pace import Pace
 from splitledger.ledger.member.rules import Found
+from splitledger.system.concurrency import now_s
 
 Reply = TypeVar("Reply")
 

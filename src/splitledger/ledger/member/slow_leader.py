@@ -19,9 +19,9 @@ import statistics
 from collections.abc import Callable, Collection, Mapping
 from typing import NamedTuple, NoReturn
 
-from splitledger.concurrency import now_s, stop
 from splitledger.config.timing import LOOK_S, MEMBER_PATIENCE_S, timing
 from splitledger.ledger.gateway import Gateway, MemberError
+from splitledger.system.concurrency import now_s, stop
 from splitledger.transport.resting import doze, until_stirred
 
 log = logging.getLogger(__name__)

@@ -22,7 +22,6 @@ import secrets
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
-from splitledger.concurrency import now_s, race
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import (
     BOOTSTRAP_APART_S,
@@ -43,6 +42,7 @@ from splitledger.ledger.member.rules import BootstrapFrom, Found, Wait
 from splitledger.ledger.patience import Patience
 from splitledger.ledger.succession import commits_in
 from splitledger.protocol.generations import Generation
+from splitledger.system.concurrency import now_s, race
 
 log = logging.getLogger(__name__)
 

@@ -17,8 +17,8 @@ from splitledger.config.versions import NEWEST
 from splitledger.data import sides
 from splitledger.data.cache import Known
 from splitledger.data.sides import Past
-from splitledger.data.sources import Study
 from splitledger.data.split import Relations
+from splitledger.data.study import Study
 from splitledger.errors import BadInputError
 from splitledger.identity.credentials import Credentials
 from splitledger.results import places, records

@@ -22,6 +22,7 @@ from splitledger.data.decoders import from_decoders
 from splitledger.data.marked_splits import MarkedSplits
 from splitledger.data.own_studies import identities_of, scan_and_digests, some_of
 from splitledger.data.sides import Past
+from splitledger.data.study import Study
 from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError
 from splitledger.learning.intervals import Result, estimate
@@ -149,7 +150,7 @@ def evaluate(
 
 
 def _members(
-    groupings: Sequence[Grouping], listing: sources.Listing, studies: list[sources.Study]
+    groupings: Sequence[Grouping], listing: sources.Listing, studies: list[Study]
 ) -> dict[str, dict[str, Indices]]:
     marks = listing.doubtful_marks or [","] * len(groupings)
     return {
@@ -188,7 +189,7 @@ def _scored(
                         views.append(scan)
                 if not views:
                     continue
-                pairs.append(pair := wanted.pair(study, views))
+                pairs.append(pair := study.pair(wanted, views))
                 if model.untrained.takes_grey is False and is_grey(pair[0], model.network):
                     problems.append(f"{study.name}: {ONLY_GREY}")
             if not problems:

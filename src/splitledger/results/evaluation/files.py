@@ -13,7 +13,7 @@ from typing import NamedTuple
 from splitledger.data.spreadsheets import write_rows
 from splitledger.errors import BadInputError
 from splitledger.storage.files import write_durably
-from splitledger.whole_files import make_folder
+from splitledger.system.whole_files import make_folder
 
 
 class Out(NamedTuple):

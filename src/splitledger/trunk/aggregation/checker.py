@@ -13,13 +13,13 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import Signal, race
 from splitledger.config.timing import ANSWER_S
 from splitledger.protocol.entries import Saved
 from splitledger.protocol.messages import CheckRound, RoundDigests, Version
 from splitledger.protocol.models import Buffer, ModelError
 from splitledger.protocol.ports import Channel, DeclinedError
 from splitledger.protocol.steps import Blob, digest
+from splitledger.system.concurrency import Signal, race
 from splitledger.trunk.aggregation.states import OtherBitsError, States
 from splitledger.trunk.aggregation.sums import Sum, Sums
 from splitledger.trunk.aggregation.versions import Versions

@@ -23,13 +23,13 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import Signal, Waits, now_s, race, stop
 from splitledger.config.timing import RETRY_S, SUSPECT_S
 from splitledger.protocol.entries import Differed, Saved
 from splitledger.protocol.messages import CheckRound, RoundDigests, Side
 from splitledger.protocol.ports import LinkError, Network
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
 from splitledger.protocol.verdicts import sides_by
+from splitledger.system.concurrency import Signal, Waits, now_s, race, stop
 from splitledger.trunk.aggregation.checker import Checker
 from splitledger.trunk.aggregation.sides import sides_of
 from splitledger.trunk.aggregation.states import needs_a_standby

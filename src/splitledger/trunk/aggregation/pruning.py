@@ -18,13 +18,13 @@ import logging
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from splitledger.concurrency import Waits, now_s
 from splitledger.config.job import Job
 from splitledger.config.timing import LONGEST_LEASE_S, LOOK_S, USUAL_LEASE_S
 from splitledger.protocol.disk_needs import FEWEST_ROUNDS, prunes_to_fit, unpruned_rounds
 from splitledger.protocol.entries import Prune, PruneAround
 from splitledger.protocol.rounds import checkpoint_of, rounds_within
 from splitledger.protocol.state import State
+from splitledger.system.concurrency import Waits, now_s
 from splitledger.trunk.aggregation.versions import Versions
 from splitledger.trunk.log.reader import LogReader
 

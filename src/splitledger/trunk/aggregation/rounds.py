@@ -15,7 +15,6 @@ import itertools
 from dataclasses import dataclass
 from typing import NamedTuple, NoReturn
 
-from splitledger.concurrency import Signal, now_s, race, stop
 from splitledger.config.timing import ROUND_S, SLOW_S
 from splitledger.protocol.budget import SMALL_BYTES
 from splitledger.protocol.entries import Round, Saved
@@ -24,6 +23,7 @@ from splitledger.protocol.messages import Version
 from splitledger.protocol.points import reach
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, round_span
 from splitledger.protocol.steps import Blob
+from splitledger.system.concurrency import Signal, now_s, race, stop
 from splitledger.trunk.aggregation.checks import Check, Checks
 from splitledger.trunk.aggregation.states import OtherBitsError, States
 from splitledger.trunk.aggregation.sums import Sum, Sums

@@ -5,7 +5,6 @@ from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any
 
-from splitledger.concurrency import Signal, race
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import TRUNK, Part, SpoiltPart
 from splitledger.protocol.models import Buffer, TrunkModel
@@ -13,6 +12,7 @@ from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Parts
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.protocol.steps import Blob
+from splitledger.system.concurrency import Signal, race
 from splitledger.trunk.aggregation.states import OtherBitsError
 from splitledger.trunk.hashing import digest_by_chunks
 from splitledger.trunk.log.archive import LogView

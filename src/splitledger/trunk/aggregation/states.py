@@ -20,7 +20,6 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import NamedTuple, NoReturn, TypeVar
 
-from splitledger.concurrency import Waits, now_s
 from splitledger.config.timing import LOOK_S, REPAIR_S
 from splitledger.errors import FatalError
 from splitledger.protocol.budget import SMALL_BYTES
@@ -30,6 +29,7 @@ from splitledger.protocol.models import Buffer, ModelError, NonFiniteError, Roun
 from splitledger.protocol.ports import Workers
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, checkpoint_of
 from splitledger.protocol.steps import Blob, digest
+from splitledger.system.concurrency import Waits, now_s
 from splitledger.trunk.aggregation.sums import Sum
 from splitledger.trunk.hashing import digest_by_chunks
 from splitledger.trunk.log.archive import LogView

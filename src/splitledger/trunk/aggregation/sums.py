@@ -21,8 +21,6 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from splitledger.buffers import Recycler
-from splitledger.concurrency import Waits, every, now_s, race, stop
 from splitledger.config.timing import RETRY_S
 from splitledger.protocol import chunks
 from splitledger.protocol.budget import SMALL_BYTES
@@ -31,6 +29,8 @@ from splitledger.protocol.messages import AddUp, Content, Done, Side
 from splitledger.protocol.models import Allocate, Buffer, TrunkModel
 from splitledger.protocol.ports import Blobs, Channel, DeclinedError, LinkError, Network, Workers
 from splitledger.protocol.rounds import by_first_of_shard
+from splitledger.system.buffers import Recycler
+from splitledger.system.concurrency import Waits, every, now_s, race, stop
 from splitledger.trunk import shared_memory
 from splitledger.trunk.aggregation.sides import held_by_each
 from splitledger.trunk.hashing import digest_by_chunks

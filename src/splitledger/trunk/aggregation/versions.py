@@ -17,8 +17,6 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
 from typing import NamedTuple, TypeVar
 
-from splitledger.buffers import aligned_buffer
-from splitledger.concurrency import Signal, Waits, now_s, race
 from splitledger.config.timing import REMAKE_S, REPAIR_S
 from splitledger.protocol.budget import SMALL_BYTES
 from splitledger.protocol.chunks import receive_chunks, send_chunks
@@ -26,6 +24,8 @@ from splitledger.protocol.messages import Done, FetchVersion, Version
 from splitledger.protocol.models import Buffer, TrunkModel
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network, Workers
 from splitledger.protocol.steps import Blob, digest
+from splitledger.system.buffers import aligned_buffer
+from splitledger.system.concurrency import Signal, Waits, now_s, race
 from splitledger.trunk import shared_memory
 from splitledger.trunk.aggregation.states import AwayError, Fetch, OtherBitsError, States
 from splitledger.trunk.log.archive import LogView

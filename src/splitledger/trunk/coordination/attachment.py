@@ -10,7 +10,6 @@ import math
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
-from splitledger.concurrency import Ration, Signal, now_s, race
 from splitledger.config.timing import (
     FEW_STEPS,
     GRACE_S,
@@ -23,6 +22,7 @@ from splitledger.errors import FatalError
 from splitledger.protocol.entries import Save, Seal
 from splitledger.protocol.messages import Attach, Delays, Health, Heartbeat, Message, Report, Work
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError
+from splitledger.system.concurrency import Ration, Signal, now_s, race
 from splitledger.trunk.coordination.attendance import Attendance
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.comparing import OtherLogError

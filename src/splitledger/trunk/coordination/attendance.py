@@ -22,13 +22,13 @@ import logging
 import math
 from collections.abc import Awaitable, Callable, Iterator
 
-from splitledger.concurrency import Waits, now_s
 from splitledger.config.timing import AWAY_S, HERE_S, LOOK_S, SEEN_S
 from splitledger.config.versions import FIRST
 from splitledger.protocol.messages import Absence, Absences, Departures, Report
 from splitledger.protocol.ports import Channel
 from splitledger.protocol.sightings import Roll, Sightings, has_stopped
 from splitledger.protocol.state import State
+from splitledger.system.concurrency import Waits, now_s
 
 log = logging.getLogger(__name__)
 

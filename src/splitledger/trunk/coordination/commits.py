@@ -19,10 +19,10 @@ import math
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 
-from splitledger.concurrency import Ration, Signal, now_s, race
 from splitledger.config.timing import COMMIT_S_A_SERVER, FEW_STEPS, LONGEST_COMMIT_S, LOOK_S
 from splitledger.protocol.entries import GroupCommit, Save, Seal
 from splitledger.protocol.steps import StepId
+from splitledger.system.concurrency import Ration, Signal, now_s, race
 from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.log.reader import LogReader
 

@@ -18,7 +18,6 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import Signal, now_s, race
 from splitledger.config.job import MEMBERS
 from splitledger.config.timing import GRACE_S, HEARTBEAT_S, timing
 from splitledger.protocol.echoes import Echoes
@@ -27,6 +26,7 @@ from splitledger.protocol.messages import Attach, Delays, Heartbeat, Plan, Repor
 from splitledger.protocol.planner import Planner
 from splitledger.protocol.ports import LinkError, Network
 from splitledger.protocol.stragglers import SYMPTOMS, Judge
+from splitledger.system.concurrency import Signal, now_s, race
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.coordination.attendance import Attendance
 from splitledger.trunk.coordination.commits import Commits

@@ -21,13 +21,13 @@ from asyncio import FIRST_COMPLETED
 from collections.abc import Collection
 from dataclasses import dataclass
 
-from splitledger.concurrency import now_s, race, stop
 from splitledger.config.timing import ANSWER_S, CANDIDATES_APART_S, LOOK_S, RETRY_S, timing
 from splitledger.protocol.entries import Elect
 from splitledger.protocol.machines import FEWEST_ZONES
 from splitledger.protocol.messages import PreVote, PreVoted
 from splitledger.protocol.ports import LinkError, Network
 from splitledger.protocol.state import State
+from splitledger.system.concurrency import now_s, race, stop
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers

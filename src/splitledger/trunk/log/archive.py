@@ -24,7 +24,6 @@ from typing import Protocol, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from splitledger.concurrency import Signal, now_s
 from splitledger.config.job import Job
 from splitledger.config.timing import FLUSH_S, RETRY_AT_ONCE_S
 from splitledger.errors import FatalError
@@ -43,6 +42,7 @@ from splitledger.protocol.ports import DamagedError, Records, Row
 from splitledger.protocol.release import RELEASE, WIRE
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import first_chain_hash, next_chain_hash
+from splitledger.system.concurrency import Signal, now_s
 
 T = TypeVar("T")
 

@@ -15,7 +15,6 @@ import math
 from collections.abc import Sequence
 from typing import Literal
 
-from splitledger.concurrency import Signal, Waits, now_s
 from splitledger.config.timing import CENSUS_S, FLUSH_S
 from splitledger.config.versions import SECOND
 from splitledger.errors import FatalError, StartAgainError
@@ -23,6 +22,7 @@ from splitledger.protocol.entries import NO_OP, announced_wire
 from splitledger.protocol.messages import FetchLog, Log
 from splitledger.protocol.ports import LinkError, Network
 from splitledger.protocol.steps import next_chain_hash
+from splitledger.system.concurrency import Signal, Waits, now_s
 from splitledger.trunk.log.archive import Archive
 
 _TRIES = 10  # to read the other log. Whoever has seen the difference will see it again.

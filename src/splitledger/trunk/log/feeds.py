@@ -14,12 +14,12 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import now_s
 from splitledger.config.timing import KEEPALIVE_S, NO_NEWS_S
 from splitledger.protocol.entries import Evaluation, encode
 from splitledger.protocol.messages import MOST_NEWS, Follow, News, Snapshots
 from splitledger.protocol.ports import Channel, DeclinedError
 from splitledger.protocol.state import State
+from splitledger.system.concurrency import now_s
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers

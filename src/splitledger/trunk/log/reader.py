@@ -21,7 +21,6 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from splitledger.concurrency import Waits, every, now_s, race
 from splitledger.config.node import role_of
 from splitledger.config.timing import (
     ANSWER_S,
@@ -56,6 +55,7 @@ from splitledger.protocol.ports import (
 )
 from splitledger.protocol.release import WIRE, is_of_this_wire
 from splitledger.protocol.steps import next_chain_hash
+from splitledger.system.concurrency import Waits, every, now_s, race
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.comparing import Comparisons
 from splitledger.trunk.log.upgrades import Upgrades, first_for_a_later_release

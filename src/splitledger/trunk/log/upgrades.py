@@ -16,11 +16,11 @@ import logging
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
 
-from splitledger.concurrency import Waits, every
 from splitledger.config.timing import ANSWER_S, timing
 from splitledger.protocol.entries import announced_wire
 from splitledger.protocol.ports import LinkError, OtherReleaseError
 from splitledger.protocol.release import RELEASE, WIRE, may_read_on
+from splitledger.system.concurrency import Waits, every
 
 log = logging.getLogger(__name__)
 

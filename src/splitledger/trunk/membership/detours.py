@@ -18,7 +18,6 @@ import logging
 from collections.abc import AsyncIterator, Callable, Collection, Mapping
 from typing import NoReturn
 
-from splitledger.concurrency import every, now_s, race
 from splitledger.config.job import MEMBERS
 from splitledger.config.timing import (
     HEARTBEAT_S,
@@ -38,6 +37,7 @@ from splitledger.protocol.ports import (
     Network,
     Outgoing,
 )
+from splitledger.system.concurrency import every, now_s, race
 from splitledger.trunk.membership.peers import Peers
 
 log = logging.getLogger(__name__)

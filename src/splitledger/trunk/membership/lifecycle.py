@@ -8,10 +8,10 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
-from splitledger.concurrency import Waits, now_s, race
 from splitledger.config.timing import RETRY_S, USUAL_LEASE_S, timing
 from splitledger.protocol.entries import Enlist, Leave
 from splitledger.protocol.ports import Blobs
+from splitledger.system.concurrency import Waits, now_s, race
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers

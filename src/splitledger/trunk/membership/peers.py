@@ -21,7 +21,6 @@ import logging
 import math
 from collections.abc import Collection, Iterable, Mapping
 
-from splitledger.concurrency import now_s
 from splitledger.config.timing import ABSENT_S, HEARTBEAT_S, SUSPECT_S, timing
 from splitledger.config.zones import NO_ZONES, Zones, latest
 from splitledger.monitoring.delays import Transfers
@@ -30,6 +29,7 @@ from splitledger.protocol.messages import Cause, Health, Heartbeat, Plan, Stragg
 from splitledger.protocol.ports import Network
 from splitledger.protocol.roster import Roster
 from splitledger.protocol.steps import digest
+from splitledger.system.concurrency import now_s
 
 log = logging.getLogger(__name__)
 

@@ -10,9 +10,9 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from splitledger.concurrency import Waits
 from splitledger.protocol.disk_needs import reserve_bytes
 from splitledger.protocol.messages import Disk
+from splitledger.system.concurrency import Waits
 from splitledger.trunk.aggregation.versions import Versions
 from splitledger.trunk.membership.peers import Peers
 

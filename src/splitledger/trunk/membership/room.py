@@ -14,7 +14,6 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from splitledger.concurrency import Waits, every, now_s
 from splitledger.config.job import Job
 from splitledger.config.timing import ANSWER_S, ROOM_EVERY_S
 from splitledger.config.versions import FIRST
@@ -24,6 +23,7 @@ from splitledger.protocol.messages import Disk, Examine, Examined, NoRoom
 from splitledger.protocol.ports import DeclinedError, LinkError, Network
 from splitledger.protocol.rounds import rounds_within
 from splitledger.protocol.state import State
+from splitledger.system.concurrency import Waits, every, now_s
 from splitledger.trunk.aggregation.versions import Versions
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers

@@ -13,10 +13,10 @@ import asyncio
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from splitledger.concurrency import Waits
 from splitledger.config.timing import LOOK_S, timing
 from splitledger.protocol.messages import MAX_WAITING_CHARACTERS
 from splitledger.protocol.state import State
+from splitledger.system.concurrency import Waits
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas.placement import FEWEST_REPLICAS
 

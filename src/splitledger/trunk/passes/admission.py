@@ -16,13 +16,13 @@ import traceback
 from collections.abc import AsyncIterator, Callable, Iterator
 from dataclasses import dataclass, field
 
-from splitledger.concurrency import Signal, now_s
 from splitledger.config.timing import LONGEST_ASK_S, MEMORY_WAIT_S, timing
 from splitledger.protocol.budget import Budget, Claim
 from splitledger.protocol.messages import ActivationGradient, Activations, Lag, Work
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Channel, DeclinedError
 from splitledger.protocol.timetable import Situation, Timetable
+from splitledger.system.concurrency import Signal, now_s
 from splitledger.trunk.passes.lanes import Lanes, Payloads
 
 log = logging.getLogger(__name__)

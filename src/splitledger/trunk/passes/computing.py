@@ -10,7 +10,6 @@ import logging
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from splitledger.concurrency import now_s, stop
 from splitledger.config.timing import (
     FIRST_LEASE_S,
     USUAL_LEASE_S,
@@ -40,6 +39,7 @@ from splitledger.protocol.ports import (
     Workers,
 )
 from splitledger.protocol.steps import Step, microseconds
+from splitledger.system.concurrency import now_s, stop
 from splitledger.trunk.aggregation.versions import Served, Versions
 from splitledger.trunk.passes.admission import Admission, Granted
 from splitledger.trunk.passes.repeats import Check, NonFinitePassError, Repeats

@@ -20,12 +20,12 @@ import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
-from splitledger.concurrency import now_s
 from splitledger.protocol.entries import Save
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import Blob, Reason, StepId
+from splitledger.system.concurrency import now_s
 
 _STORING_SHARE = 1 / 4  # of a group's longest growth: a sum is not expected to be stored sooner
 _FRESH_SHARE = 5 / 6  # of the bound on staleness. The rest is for a step that misses a group.

@@ -13,13 +13,13 @@ from dataclasses import dataclass, field
 import numpy as np
 from msgspec.structs import replace
 
-from splitledger.buffers import Recycler
-from splitledger.concurrency import Signal, both, now_s, race
 from splitledger.protocol.disk_needs import are_backed_up
 from splitledger.protocol.entries import MOST_MEMBERS, Save, SaveGroup
 from splitledger.protocol.models import Buffer, TrunkModel
 from splitledger.protocol.ports import DeclinedError, Workers
 from splitledger.protocol.steps import Blob, digest
+from splitledger.system.buffers import Recycler
+from splitledger.system.concurrency import Signal, both, now_s, race
 from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.passes.gathering import Gathering, Member
 from splitledger.trunk.passes.proposals import Proposals

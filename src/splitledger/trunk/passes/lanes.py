@@ -11,8 +11,6 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
-from splitledger.buffers import aligned_buffer
-from splitledger.concurrency import now_s, race, stop
 from splitledger.protocol.messages import ActivationGradient, Done, Failure, Grant, Lane
 from splitledger.protocol.models import Arriving, Leaving
 from splitledger.protocol.pieces import MOST_LANES
@@ -26,6 +24,8 @@ from splitledger.protocol.ports import (
     Pool,
 )
 from splitledger.protocol.steps import MOST_NUMBER
+from splitledger.system.buffers import aligned_buffer
+from splitledger.system.concurrency import now_s, race, stop
 
 P = TypeVar("P", bound=Pool)
 

@@ -13,12 +13,12 @@ import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
-from splitledger.concurrency import now_s, stop
 from splitledger.config.timing import SUSPECT_S
 from splitledger.protocol.entries import Computed, Differed
 from splitledger.protocol.messages import Repeated
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network
 from splitledger.protocol.verdicts import is_confirmed, sides_by
+from splitledger.system.concurrency import now_s, stop
 from splitledger.trunk.differences import Differences
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.passes.admission import free_buffers

@@ -15,7 +15,6 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import day_ahead_s, now_s, race
 from splitledger.config.timing import PROPOSE_AGAIN_S
 from splitledger.protocol.entries import Refuse, Save, SaveGroup, Seal, SealGroup
 from splitledger.protocol.lease import Lease, seal_for
@@ -23,6 +22,7 @@ from splitledger.protocol.messages import Submission
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.steps import Reason, Step, StepId
+from splitledger.system.concurrency import day_ahead_s, now_s, race
 from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.log.reader import LogReader
 

@@ -23,8 +23,6 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from splitledger.buffers import aligned_buffer
-from splitledger.concurrency import stop
 from splitledger.protocol.budget import Budget, Claim
 from splitledger.protocol.chunks import send_chunks
 from splitledger.protocol.messages import Content, Expecting, RepeatPass, RepeatSum
@@ -32,6 +30,8 @@ from splitledger.protocol.models import Buffer, TrunkModel
 from splitledger.protocol.ports import Channel, DeclinedError, Workers
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import digest, microseconds
+from splitledger.system.buffers import aligned_buffer
+from splitledger.system.concurrency import stop
 from splitledger.trunk.aggregation.versions import Served
 from splitledger.trunk.passes.admission import Granted
 from splitledger.trunk.passes.polls import Poll, Witnesses

@@ -16,7 +16,6 @@ import logging
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from splitledger.concurrency import day_ahead_s, now_s
 from splitledger.config.job import studies_in
 from splitledger.config.timing import (
     ANSWER_S,
@@ -43,6 +42,7 @@ from splitledger.protocol.ports import (
     DeclinedError,
 )
 from splitledger.protocol.steps import MOST_NUMBER, StepId
+from splitledger.system.concurrency import day_ahead_s, now_s
 from splitledger.trunk.aggregation.states import OtherBitsError
 from splitledger.trunk.aggregation.versions import Versions
 from splitledger.trunk.coordination.attachment import Attachment

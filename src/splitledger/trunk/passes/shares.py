@@ -9,8 +9,8 @@ import asyncio
 import collections
 import math
 
-from splitledger.concurrency import now_s
 from splitledger.config.timing import RETRY_AT_ONCE_S
+from splitledger.system.concurrency import now_s
 
 ENTRY_BYTES = 128  # a `Refuse` fits in this. A longer entry is charged by its length.
 

@@ -9,11 +9,11 @@ import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
-from splitledger.concurrency import now_s
 from splitledger.protocol.entries import Save
 from splitledger.protocol.messages import Ask
 from splitledger.protocol.stages import Seen, StepTimes, Turn, stages_of
 from splitledger.protocol.state import State
+from splitledger.system.concurrency import now_s
 from splitledger.trunk.passes.admission import Granted
 
 RECENT_S, RECENT_STEPS = 10.0, 4  # what is recent fades over the longer of these

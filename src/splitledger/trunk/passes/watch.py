@@ -4,10 +4,10 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Callable
 
-from splitledger.concurrency import Signal, now_s
 from splitledger.config.timing import KEEPALIVE_S
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.steps import Reason
+from splitledger.system.concurrency import Signal, now_s
 from splitledger.trunk.log.archive import LogView
 
 

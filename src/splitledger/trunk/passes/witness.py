@@ -10,13 +10,13 @@ import contextlib
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 
-from splitledger.buffers import aligned_buffer
 from splitledger.protocol.chunks import receive_chunks
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import Content, Expecting, Repeated, RepeatPass, RepeatSum
 from splitledger.protocol.models import Buffer, ModelError, NonFiniteError, TrunkModel
 from splitledger.protocol.ports import Channel, DeclinedError, Workers
 from splitledger.protocol.steps import digest
+from splitledger.system.buffers import aligned_buffer
 from splitledger.trunk.aggregation.versions import Versions
 from splitledger.trunk.hashing import digest_by_chunks
 from splitledger.trunk.log.archive import Archive

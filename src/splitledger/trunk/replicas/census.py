@@ -21,13 +21,13 @@ from typing import NamedTuple
 
 import msgspec
 
-from splitledger.concurrency import Waits, both, every, now_s
 from splitledger.config.timing import ANSWER_S, CENSUS_S, FLUSH_S, LOOK_S, REPAIR_S
 from splitledger.protocol.entries import Round, encode
 from splitledger.protocol.messages import MAX_WAITING_CHARACTERS, AskHoldings, Content, Holdings
 from splitledger.protocol.ports import Blobs, Channel, DeclinedError, LinkError, Network
 from splitledger.protocol.roster import ZONES_NOT_IN_FORCE
 from splitledger.protocol.steps import Blob, StepId
+from splitledger.system.concurrency import Waits, both, every, now_s
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers

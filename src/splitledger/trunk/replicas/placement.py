@@ -15,8 +15,6 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from splitledger.buffers import Recycler
-from splitledger.concurrency import Waits, stop
 from splitledger.config.timing import RETRY_S, SLOW_S
 from splitledger.protocol import chunks
 from splitledger.protocol.entries import encode
@@ -24,6 +22,8 @@ from splitledger.protocol.messages import Content, Done, Fetch, Inventory, Store
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.ports import Blobs, Channel, DeclinedError, LinkError, Network
 from splitledger.protocol.steps import Blob
+from splitledger.system.buffers import Recycler
+from splitledger.system.concurrency import Waits, stop
 from splitledger.trunk.hashing import digest_by_chunks
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas.teams import REPLICAS as REPLICAS

@@ -17,7 +17,6 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from splitledger.concurrency import Waits, every, race
 from splitledger.config.timing import OPENING_S, REPAIR_S, SCRUB_S
 from splitledger.protocol.entries import Save
 from splitledger.protocol.messages import Status
@@ -25,6 +24,7 @@ from splitledger.protocol.ports import Blobs, Parts
 from splitledger.protocol.rounds import KeptHistory
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.readings import Readings
+from splitledger.system.concurrency import Waits, every, race
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas.placement import REPLICAS, Replicas

@@ -12,7 +12,6 @@ from collections.abc import Callable, Coroutine, Iterator
 from pathlib import Path
 from typing import Any
 
-from splitledger.concurrency import Waits, first_cause, race
 from splitledger.config.chosen import USABLE_SHARE
 from splitledger.config.timing import LOOK_S
 from splitledger.errors import StartAgainError, UnansweredError, is_passing
@@ -28,7 +27,8 @@ from splitledger.storage.records import (
     set_aside,
     set_aside_if_unreadable,
 )
-from splitledger.threads import Threads, never_preempt
+from splitledger.system.concurrency import Waits, first_cause, race
+from splitledger.system.threads import Threads, never_preempt
 
 log = logging.getLogger(__name__)
 

@@ -8,7 +8,7 @@ import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from typing import Any, TypeVar
 
-from splitledger.clock import boot_time_s
+from splitledger.system.clock import boot_time_s
 
 T = TypeVar("T")
 U = TypeVar("U")

@@ -28,9 +28,9 @@ from splitledger.learning.network.building import fault, network_of
 from splitledger.learning.network.check import Check, checks_of, own_checks
 from splitledger.learning.network.parts import follow_layers
 from splitledger.learning.network.user_code import code_digest
-from splitledger.memory_files import memory_file
-from splitledger.process import CHECKED_CODE, dying_with_us, usable_memory_bytes
+from splitledger.node.process import CHECKED_CODE, dying_with_us, usable_memory_bytes
 from splitledger.protocol.entries import TRUNK
+from splitledger.system.memory_files import memory_file
 
 log = logging.getLogger(__name__)
 

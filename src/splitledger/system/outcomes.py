@@ -18,7 +18,7 @@ from splitledger.errors import (
     ReplacedError,
     RetiredError,
 )
-from splitledger.memory_files import memory_file
+from splitledger.system.memory_files import memory_file
 
 DESCRIPTOR = "SPLITLEDGER_OUTCOME_FD"  # the variable that names that file
 
