@@ -24,6 +24,17 @@ time of a step is the processor time of the whole alliance. The two jobs ran in 
 The last row is the third divided by 63. It is not timed by itself, as it is far less than the runs differ. Where passes are all the work, the sample costs 1.6%.
 No step was refused, and the last run with every pass checked replayed identically.
 
+**A direct timing has neither confirmed nor refuted the 2%.** Three copies of the package, with other values of `SAMPLE_STEPS`, ran 280 steps of such a job at the same time.
+Each had one core of a fully loaded machine, and the cores were swapped for the second turn. They are timed from 10% to 90% of their steps, and none had a step refused.
+
+| ms a step | first | second |
+|---|---|---|
+| no sample | 213 | 236 |
+| one pass in 64 | 291 | 177 |
+| one pass in 4 | 349 | 263 |
+
+One setting differs from itself by up to 64%, which hides any cost of 2%. The last row, divided by 16, would put the sample at 4.0% and 0.7%. That needs a quiet machine.
+
 The sample is a count and no draw. With a chance of 1 in 64, a server that always errs would get past 100 steps one time in five. The bound of 100 holds while a
 check takes less time than about 30 of the server's steps, and while witnesses answer. A process that starts in the middle of a job checks its first pass.
 
@@ -86,7 +97,18 @@ A part of a snapshot that was filed after the wrong step cannot be made again ei
   meanwhile. The test on real processes showed that. It now waits for a second server, and says so.
 - **The simulator's overflows happened only once,** so a witness found a pass finite, and sound servers differed. They now come again at a witness. A user's trunk that is not
   reproducible is treated as a faulty server too.
-- The first test on real processes made the wrong server faulty. It saved no step, and was outvoted as a witness.
+- The first test on real processes made the wrong server faulty. It saved no step, and was outvoted as a witness. The second could still have begun to err in a sampled
+  pass. Its fault now begins at a server's 16th pass, before any sample.
+- **A simulated witness then repeated the overflow of an earlier try,** if it went backward before the step's server did. One of 1,060 seeds with groups so had sound servers differ.
+  The fault was the model's, and a witness now fares as the pass that it repeats.
+
+## The independent test, again
+
+That test spoils one pass, or one round at the coordinator, and later wipes a hospital without a mirror. On four otherwise idle cores, both cases now pass: the hospital rebuilds,
+and saves about 100 steps in the last 20 s, as the other does. After the wrong pass it names that step.
+
+Three earlier runs, on cores that other work filled, failed the test's limit of 100 s for the rebuild. We kept the logs of two. Both rebuilds were advancing at about 4 steps a second,
+and were 60% done. The one with the wrong pass was past that step.
 
 ## What is left
 
@@ -96,7 +118,6 @@ A part of a snapshot that was filed after the wrong step cannot be made again ei
 - Scoring, settling, running statistics and the trunk's part of a snapshot are not checked. A settlement that was wrong still stops a rebuild.
 - A coordinator that twice fails to make a logged round again, before any vote, stops with its own message and is not outvoted.
 - A job that has too little memory or only one server is not checked, and `status` does not say so.
-- `spec/` has no model of the rule.
-- **Not run:** the whole suite, and in it the planted bugs, the mutants, the fuzzer, the stored folders, the independent audit and most tests on real processes. About 400 seeds
-  have run. No real run has checked a group's sum, had native numerics or a large trunk, or used separate machines, and the sample has not been timed on 32 cores.
+- `spec/` has no model of the rule. `tests/independent/reading.py` knows `Differed` and `Reinstate`, but has not yet read a log that has either.
+- **Not run:** the mutants. The sample has not been timed on 32 cores, and no faulty server has met native numerics or a large trunk.
   [The drill of a long job](promises.md#the-drill-of-a-long-job) has since held real nodes to these promises, and found that a check's buffers outlived it.

@@ -81,7 +81,8 @@ machine was a shared and busy AMD EPYC (Zen 5, AVX-512).
 
 | Cores | Result |
 |---|---|
-| 1 | It failed before the order. The servers' rehearsals, beside all the training, outlasted the test's 300 s. A node with an open job then made three rehearsals, and now makes two. It was not run on one core again. |
+| 1 | It failed before the order. The servers' rehearsals, beside all the training, outlasted the test's 300 s. A node with an open job then made three rehearsals, and now makes two. |
+| 1 | With two rehearsals it failed at the same place. No rehearsal hung: each got 5% of the core, beside over 20 other processes. The members were ready after about a minute, the hospitals after 2.5 minutes, and the first server after almost 5. So the drill needs more than one core. |
 | 7 | The longest gaps were 7.1 s and 6.5 s at the two hospitals. This is a single run. |
 
 Three rehearsals took 14 s on an idle core at a server or a hospital, and a member's one took 3 s. A node that was down when
