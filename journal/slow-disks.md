@@ -108,6 +108,7 @@ The disk took 1.6 to 3.0 GB/s in a burst, and 0.8 GB/s for long. So we infer tha
 
 **And a slow sync no longer costs a group.** A server that is out of touch begins no step, but keeps its steps for as long as three groups may grow. That is 15 s for the ViT, 4 s for ResNet-50, and
 nothing for a trunk without groups. The price is a gap that is as much longer when a server loses only the ledger. The hospitals leave at once a server that the other servers miss.
+Only a silence is outlasted. At first a doubted log and a ledger that had lost entries were too, so a server could have stored a gradient from another log's version, and proposed it.
 
 In the simulator we gave every node's small syncs a median time that changes each second, for 100 s with five seeds. This slows the servers' logs, but not the simulated ledger's commits.
 

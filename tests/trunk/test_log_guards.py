@@ -239,6 +239,30 @@ async def test_a_server_that_was_out_of_touch_tells_nothing_until_it_has_compare
             await asyncio.sleep(timing().out_of_touch_s + 1)
 
 
+@pytest.mark.parametrize("fault", ["silence", "another log", "lost entries"])
+@alone
+async def test_a_large_trunks_steps_outlast_only_a_silence(server: Lone, fault: str) -> None:
+    """A gradient from another log's version must not be stored, and so be saved in the true log."""
+    await server.follows_the_ledger()
+    attachment = attachment_of(server)
+    attachment.patience_s = 15
+    attachment.take(T1, heartbeat_at(server.ledger.entries))
+    assert attachment.can_finish_steps
+    if fault == "silence":
+        server.ledger.is_down = True
+        await asyncio.sleep(14)
+        assert attachment.can_finish_steps and not attachment.is_in_touch
+        await asyncio.sleep(2)
+    elif fault == "another log":
+        hearing = mock.AsyncMock(return_value=heartbeat_at([NO_OP]))
+        with pytest.raises(DeclinedError, match="forked"):
+            await attachment.answer(mock.Mock(peer=T1, receive_any=hearing), Attach(1))
+    else:
+        server.ledger.entries.clear()
+        await server.reader.append(None)
+    assert not attachment.can_finish_steps
+
+
 @alone
 async def test_a_server_that_is_always_behind_the_heartbeats_still_compares_logs(
     server: Lone,

@@ -80,7 +80,8 @@ class Attachment:
     @property
     def can_finish_steps(self) -> bool:
         """A step needs no write of this server's log, so a slow disk only holds new steps back."""
-        return self._is_following or now_s() < self._followed_s + self.patience_s
+        is_patient = now_s() < self._followed_s + self.patience_s and self._reader.would_follow
+        return self._is_following or is_patient
 
     @property
     def _is_following(self) -> bool:

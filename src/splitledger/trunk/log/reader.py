@@ -220,12 +220,18 @@ class LogReader:
     def is_following(self) -> bool:
         """Caught up since it started, and hearing from the ledger."""
         return self.has_closed_log or (
+            self.would_follow and now_s() - self._heard_s < timing().out_of_touch_s
+        )
+
+    @property
+    def would_follow(self) -> bool:
+        """Nothing but the ledger's silence can keep it from following."""
+        return (
             self._caught_up
             and not (self._halted.done() or self.comparisons.may_be_fatal)
             and not self._upgrades.is_awaited
             and self._state.roster.counts(self._peers.name)
             and not self._has_later_zones()
-            and now_s() - self._heard_s < timing().out_of_touch_s
         )
 
     @property
