@@ -33,7 +33,6 @@ from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.node import NodeConfig
 from splitledger.operations.operator import Operator
 from splitledger.protocol.entries import Closed, Refused, Saved
-from splitledger.system.allocator import preloading_tcmalloc
 
 NETWORKS = Path(__file__).parents[1] / "examples" / "networks"
 MODELS = {  # the function that builds each, its options, and its cuts
@@ -239,6 +238,9 @@ def on_a_cluster(asked: argparse.Namespace, job_file: Path) -> Figures:
 
 def ceiling(kind: str, asked: argparse.Namespace, job_file: Path) -> Figures:
     """Runs `benchmarks.ceilings` with the allocator that our nodes have."""
+    # Imported here, as `benchmarks.storing` uses this module with 0.4.0, which has no `system`.
+    from splitledger.system.allocator import preloading_tcmalloc
+
     command = [sys.executable, "-m", "benchmarks.ceilings", kind, job_file]
     command += ["--memory-gib", str(asked.memory_gib), "--seconds", str(min(60, asked.seconds))]
     return json.loads(subprocess.check_output(command, env=os.environ | preloading_tcmalloc()))
