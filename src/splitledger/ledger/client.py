@@ -82,6 +82,8 @@ def members_nearest_first(config: NodeConfig) -> list[str]:
     The servers spread evenly over the members, and those of a failed member over the others.
     """
     members = [config.members[name].client for name in sorted(config.members)]
+    if not members:
+        return []
     place = [*config.servers, config.name].index(config.name)
     turn, first = divmod(place, len(members))
     rest = members[first + 1 :] + members[:first]
