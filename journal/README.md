@@ -112,6 +112,7 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [Summers](summers.md) | gradients are added up where they lie | fetching them all to one server |
 | [Hubs](hubs.md) | two servers pass on everyone's health | heartbeats from all to all |
 | [One machine](one-machine.md) | keep each node to six cores | a dozen knobs that did nothing |
+| [A full machine](full-machine.md) | seven small changes, each timed within one job | more credits, and placing the work ourselves |
 | [Lost speed](lost-speed.md) | start TLS records in mid-page, and pay for the rest | a setting of glibc; more credits; sums of biases in NumPy |
 | [Large trunks](large-trunks.md) | threads that own a weight each, updates in place, a standby, and old states on the disk | owner processes; a new state for each round |
 | [Replay](replay.md) | small tasks, on a process for each core | threads |
