@@ -2,7 +2,7 @@
 
 **The problem.** On one machine of 32 cores the main job was no quicker than with 0.4.0, where we wanted 1.5 times. A sixth of the cores idled while steps waited for credits.
 
-**Seven small changes gain about a tenth by their own measures, so the target is missed.** [The comparison](#compared-with-040) has the whole job's figures.
+**The job is now [1.03 times as quick](#compared-with-040), so the target is missed by far.** Seven small changes add up to about a tenth by their own measures, but the whole job shows much less.
 
 ## What the machine does
 
@@ -80,8 +80,29 @@ An earlier job on a far busier host (cfb222f2) had given 108 steps a second with
 
 **We had expected 10%, and got 2% to 3%.** That does not pay for a table that serves only `run`, and for threads that cannot leave a core which another program takes.
 
+## Compared with 0.4.0
+
+`python -m benchmarks splitledger --steps 8000 --repeats 1` ran in turn on 32 cores of a virtual Zen 3. No step was refused, and `verify` passed each time. We did not replay, or compare the AUROC.
+In the first pair the cores waited 513 and 149 s for the host, so only the other two pairs count.
+
+| | beadade7 | 017bb284 |
+|---|---|---|
+| steps a second over the whole job | 92.6, 121.8, 124.0 | 115.5, 125.4, 126.5 |
+| steady steps a second | 108.9, 136.0, 138.9 | 128.6, 137.7, 140.9 |
+| median staleness | 66, 65, 65 | 73, 75, 75 |
+| longest gap at a hospital, s | 4.0, 1.6, 1.6 | 2.4, 2.4, 2.5 |
+| **CPU ms a step** | **214, 200, 202** | **201, 203, 199** |
+| pumps, in the last pair | 71.2 | 63.7 |
+| passes | 62.0 | 60.1 |
+| servers' event loops | 28.9 | 33.8 |
+| hospitals' event loops | 13.0 | 12.4 |
+| replicas' and rounds' threads | 10.9 | 13.9 |
+
+The pumps and passes lost 9 ms, of which about 2 ms probably only moved to the servers' loops, with the sending of replicas. The servers' loops and threads gained 8 ms. This release gives them the timetable and the checks of rounds and passes, and we did not time those apart.
+Nor did we run the commit before these changes in the same turns. An earlier one, 9a268086, had made 117 to 122 steps a second. **The staleness and the longest gap are worse than with 0.4.0,** and we did not trace why.
+
 ## What stands in the way
 
-[The floor](processor-time.md#what-binds) on the full Zen 3 is 100 CPU ms a step, or 320 steps a second. A step takes about 195 ms on 27.6 cores, which is 2.25 times that limit. The target of 1.5 times 0.4.0 needs about 135 ms
+[The floor](processor-time.md#what-binds) on the full Zen 3 is 100 CPU ms a step, or 320 steps a second. A step takes about 200 ms on 28 cores, so the steady job takes 2.3 times that limit. The target of 1.5 times 0.4.0 needs about 135 ms
 on as many cores. TLS, TCP and the passes alone take about 125 ms, and they are bound by AES and by memory: 32 cores that all copy 16 MiB need 3 to 5 ms for each copy. So the target needs nearly all of the event loops, the replicas and the ledger to cost nothing.
 Those have no hot spot. A step wakes threads about 320 times, and its Python is spread over hundreds of small functions.
