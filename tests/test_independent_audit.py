@@ -336,6 +336,7 @@ FORGERIES = [
     ("final", read_another_log),
     ("payloads", take_a_second_grant),
     ("durable_at_the_trunk", lambda e: report_a_save(e, trunk_digest="00" * 16)),
+    ("durable_at_the_trunk", lambda e: report_a_save(e, private_digest="00" * 16)),  # not its vote
     ("shut_out", revoke_unheeded),
     ("absences", retire_one_that_is_there),
     ("boundary", share_a_score),
