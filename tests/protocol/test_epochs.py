@@ -7,13 +7,14 @@ from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.training import Training
-from splitledger.config.versions import FIRST, SECOND
+from splitledger.config.versions import FIRST, SECOND, THIRD
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.disk_needs import planned_snapshots
 from splitledger.protocol.entries import (
     Admit,
     Begin,
     Fact,
+    GroupCommit,
     Join,
     Mark,
     Marked,
@@ -63,6 +64,21 @@ def best(state: State) -> list[int]:
 def test_each_epoch_gets_one_snapshot_and_the_last_is_the_final_one() -> None:
     marks = [fact for fact in train(begun(), 20) if isinstance(fact, Marked)]
     assert marks == [Marked(n - 1, 4 * n, n == 10, n) for n in range(1, 11)]
+
+
+def marks_of_one_write(job: Job) -> list[Marked]:
+    """Both hospitals' first three epochs are saved by one write to the ledger."""
+    steps = (step(n, n, hospital) for n in range(6) for hospital in (A, B))
+    write = GroupCommit(tuple(entry for each in steps for entry in save(each).entries))
+    return [fact for fact in land(begun(replace(job, in_flight=6)), write) if type(fact) is Marked]
+
+
+def test_epochs_that_end_in_one_write_each_get_their_snapshot() -> None:
+    assert marks_of_one_write(JOB) == [Marked(n - 1, 4 * n, False, n) for n in (1, 2, 3)]
+
+
+def test_a_stored_job_marks_only_the_last_epoch_of_a_write() -> None:
+    assert marks_of_one_write(replace(JOB, versions=THIRD)) == [Marked(0, 12, False, 3)]
 
 
 UNEVEN = replace(JOB, studies=(640, 160), epochs=30)

@@ -356,9 +356,11 @@ class Oracle:
         self.replay.position += 1
         if isinstance(entry, GroupCommit):
             self._world.seen["several Saves in a group commit"] += len(entry.entries) > 1
-        for each in entry.entries if isinstance(entry, GroupCommit) else [entry]:
+        entries = entry.entries if isinstance(entry, GroupCommit) else [entry]
+        for count, each in enumerate(entries, start=1):
             self._read(each)
-        self.replay.end_entry()
+            if count == len(entries) or self.replay.job.versions.rules >= 4:
+                self.replay.end_entry()
 
     def _read(self, entry: Entry | None) -> None:
         replay = self.replay

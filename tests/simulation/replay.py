@@ -275,7 +275,7 @@ class Replay:
             site.untrained = set(sorted(site.untrained)[: self.job.in_flight])
 
     def end_entry(self) -> None:
-        """An epoch's snapshot comes after a whole group commit."""
+        """Marks an epoch. Before rules 4, that comes only after a whole group commit."""
         if self.job.training.keeps_best and not (self.is_closing or self.is_stopped):
             sites = [site for name, site in self.sites.items() if name not in self.retired]
             counts = [(len(site.states) - 1, len(site.untrained)) for site in sites]

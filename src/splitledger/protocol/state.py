@@ -167,8 +167,14 @@ class State(msgspec.Struct, dict=True):
         entry = decode_entry(data)
         if entry is None:
             return []
+        # Under earlier rules, an epoch that began and ended within one write got no snapshot.
+        if isinstance(entry, GroupCommit) and self.rules > THIRD.rules:
+            return [fact for each in entry.entries for fact in self._decide_and_mark(each)]
+        return self._decide_and_mark(entry)
+
+    def _decide_and_mark(self, entry: Entry) -> list[Fact]:
         facts = self._decide(entry)
-        if not isinstance(entry, GroupCommit | SaveGroup | SealGroup | Round):
+        if not isinstance(entry, Save | Seal | GroupCommit | SaveGroup | SealGroup | Round):
             self._forget_the_tally()
         if facts and not self.steps_left and not self.is_trained:
             facts += self._mark(final=True, epochs=self._last_epoch() if self.keeps_best else 0)
