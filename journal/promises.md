@@ -798,7 +798,7 @@ as changes by bad input, and expected other words in two refusals, of which one 
 ### Where a server's memory goes
 
 We ran the drill's network on 017bb284 with `splitledger run`, three hospitals, three servers and `check_every_pass`, on 2 cores beside the whole suite. It had 48 kills and pauses, and no paced link.
-A thread in the server that was never killed read the counters of tcmalloc, SQLite and Python every 10 s, under load. This was one run.
+A thread in the server that was never killed read the counters of tcmalloc, SQLite and Python every 10 s, under load.
 
 | | After 1,300 steps | After 11,200 steps and 48 faults | What bounds it |
 |---|---|---|---|
@@ -810,7 +810,10 @@ A thread in the server that was never killed read the counters of tcmalloc, SQLi
 | Objects that Python's collector tracks | 88,100 | 88,500 | |
 
 A full collection at the end freed nothing. The server had already gone from 70 to 76 MiB in its first 600 steps, without a fault. So we take the drill's rise for caches and pools that meet a busier moment:
-its pool of rooms and workers also went from 59 to 105 files. **That is not proven, as memory still rose by 3 MiB in the last 5,500 steps.** A leak outside Python of some 300 bytes a step would fit these figures.
+its pool of rooms and workers also went from 59 to 105 files. **That is not proven, as memory still rose by 3 MiB in the last 5,500 steps.**
+
+A second run had no faults. Between about 2,800 and 6,700 steps, each minute's least use of tcmalloc without SQLite stayed within 0.4 MiB on all three servers, at 22 to 25 MiB. So no step or check leaks there.
+Their anonymous memory still rose by 0.4, 1.1 and 4.3 MiB. And 3,000 TLS sessions, of which 2,000 were cut, left less than 1 KiB behind. A leak of up to some 40 KiB for each fault is not ruled out.
 
 In the simulator we sized all that a server refers to, over 3,085 steps and 48 faults. Only the lists of stored rounds kept growing (`Repair`, `Census` and `BlobStore`), by about 0.6 KiB a round.
 They shrink when history is pruned, so the disk bounds them. They held 455 rounds in the real run, which explains under 0.3 MiB.
