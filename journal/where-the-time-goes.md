@@ -116,3 +116,7 @@ which is half full, and its server's, which is 60% full, and both directions sha
 
 We then struck one machine every 25 s. A server that lost power, was paused or was cut off cost gaps of at most 2.9, 4.0 and 3.5 s, and the coordinator and a member under 2.6 s. The rest of that run is void. We had not synced
 the kits after copying them, so the machines that lost power found their node files empty. With two members down, the job waited as it should.
+
+### The whole job
+
+**The question for separate machines** is how long the whole epoch now takes, what its tail is, and what a machine that fails every 30 s adds.
