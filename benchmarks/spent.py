@@ -7,6 +7,7 @@ steps and machines did until the 90%, and what sets the last hospitals apart. Th
 """
 
 import argparse
+import bisect
 import itertools
 import json
 import math
@@ -26,8 +27,7 @@ STAGES = {
     "turned": "waiting for the trunk, and the head",
     "downloaded": "receiving the gradient",
     "voted": "the bottom's gradient, and the disk",
-    "told": "waiting for the ledger",
-    "applied": "updating the weights",
+    "saved": "waiting for the ledger, and the update",
 }
 SHARES = "busy", "on disk", "withheld"
 LAST = 4
@@ -35,7 +35,8 @@ LAST = 4
 
 def lines_of(path: Path) -> list[dict[str, Any]]:
     """Without a line that a kill has torn."""
-    return [json.loads(line) for line in path.read_text().splitlines() if line.endswith("}")]
+    lines = path.read_text().splitlines()
+    return [json.loads(line) for line in lines if line.startswith("{") and line.endswith("}")]
 
 
 def show(head: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
@@ -49,6 +50,7 @@ class Run:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         histories = {path.stem: lines_of(path) for path in folder.glob("**/history/*.jsonl")}
+        self._histories = histories
         self.began = min(lines[0]["time"] for lines in histories.values())
         self.saved_s = {
             name: [line["time"] - self.began for line in lines if line["event"] == "saved"]
@@ -66,10 +68,17 @@ class Run:
         return max(asks, default=math.inf) - self.began
 
     def steps(self, name: str) -> list[Times]:
-        lines = (
-            line for path in self.folder.glob(f"**/{name}.steps.jsonl") for line in lines_of(path)
-        )
-        return [step for step in lines if step.keys() >= {"submitted", *STAGES}]
+        """Their outcomes are the histories', as a refusal confuses a trace from the vote on."""
+        steps = []
+        for path in self.folder.glob(f"**/{name}.steps.jsonl"):
+            own = self._histories.get(path.name.partition(".")[0])
+            lines = own or [*itertools.chain(*self._histories.values())]
+            saved_s = {each["step_id"]: each["time"] for each in lines if each["event"] == "saved"}
+            begun = sorted((e["time"], e["step_id"]) for e in lines if e["event"] == "submitted")
+            for step in (each for each in lines_of(path) if "submitted" in each):
+                _, step_id = begun[bisect.bisect(begun, (step["submitted"], "~")) - 1]
+                steps += [step | {"saved": saved_s[step_id]}] if step_id in saved_s else []
+        return [step for step in steps if step.keys() >= STAGES.keys()]
 
     def load(self, node: str, until_s: float) -> list[list[float]]:
         """Returns each such machine's `SHARES`, and the MB that it sent and wrote in a second."""
@@ -109,7 +118,7 @@ def show_phases(run: Run) -> None:
 
 
 def show_steps(run: Run) -> None:
-    steps = [step for step in run.steps("*") if step["applied"] - run.began <= run.most_done_s]
+    steps = [step for step in run.steps("*") if step["saved"] - run.began <= run.most_done_s]
     took_ms = stages_ms(steps)
     columns = dict(zip(STAGES.values(), took_ms.T, strict=True))
     columns |= {"from the grant on": took_ms[:, 1:].sum(1), "the whole step": took_ms.sum(1)}
