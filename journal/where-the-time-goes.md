@@ -52,9 +52,8 @@ We ended the job after 131 s, as it was making 120 steps a second, and that hosp
 | waiting for the trunk, and the head | 65 | 614 | 114 |
 | receiving the gradient | 175 | 959 | 237 |
 | the bottom's gradient, and the disk | 7 | 55 | 11 |
-| waiting for the ledger | 111 | 1,141 | 177 |
-| updating the weights | 3 | 27 | 5 |
-| from the grant on | 556 | 2,683 | 695 |
+| waiting for the ledger, and the update | 106 | 864 | 147 |
+| from the grant on | 521 | 2,593 | 658 |
 
 The servers were 37% busy and 14% withheld, and the hospitals 25% and 11%. Disks took 1%. So **the machines mostly waited, and the tail was our own making.** These trials ran for about 50 s each, one after the other.
 
@@ -120,3 +119,64 @@ the kits after copying them, so the machines that lost power found their node fi
 ### The whole job
 
 **The question for separate machines** is how long the whole epoch now takes, what its tail is, and what a machine that fails every 30 s adds.
+
+The whole job ran once on 017bb284, on a third set of 60 machines (Zen 4), with 4 cores at each member. Their hosts were busier than the second set's. Plain TCP carried 294 steps a second, so **the limit was 340 s.
+The job took 1,008 s, which is 3.0 times that.** The target is 1.25 times. It refused 351 steps, and reached an AUROC of 0.905. The one server whose memory we read stayed level, at 201 to 209 MiB in its main process.
+We ran neither `verify` nor 0.4.0 there.
+
+| seconds until a hospital had | half of them | 90% | the last |
+|---|---|---|---|
+| saved its first step | 1.7 | 4.1 | 14.3 |
+| saved half of its steps | 393 | 446 | 510 |
+| saved its last step | 808 | 836 | 983 |
+| settled and scored | 1,002 | 1,004 | 1,008 |
+
+| a step's ms | median | slowest 1% | mean |
+|---|---|---|---|
+| waiting for its grant | 245 | 4,592 | 612 |
+| making and sending activations | 74 | 625 | 110 |
+| waiting for the trunk, and the head | 80 | 731 | 140 |
+| receiving the gradient | 170 | 939 | 233 |
+| the bottom's gradient, and the disk | 7 | 67 | 11 |
+| waiting for the ledger, and the update | 106 | 722 | 152 |
+| from the grant on | 517 | 2,254 | 647 |
+
+| mean (and most) | % busy | % on disk | % withheld | MB/s sent | MB/s written |
+|---|---|---|---|---|---|
+| servers | 36 (43) | 1 (2) | 13 (31) | 155 (195) | 58 (70) |
+| members | 29 (38) | 3 (4) | 18 (21) | 1 (2) | 2 (2) |
+| hospitals | 23 (32) | 1 (2) | 11 (52) | 51 (116) | 1 (2) |
+
+So from its grant on, a step spent three quarters of its time on the way to the trunk and back, and waited for the ledger for most of the rest.
+
+| the last | steps | seconds | steps a second | % withheld | why |
+|---|---|---|---|---|---|
+| hospital-20 | 2,243 | 983 | 2.3 | 53 | A slower machine. Its payloads took 460 and 480 ms. |
+| hospital-29 | 3,655 | 919 | 4.0 | 17 | A somewhat slower machine, with many steps |
+| hospital-25 | 2,983 | 881 | 3.4 | 11 | Its host was busy too, but it also waited 465 ms for each grant. |
+| hospital-28 | 3,481 | 836 | 4.2 | 29 | A slower machine |
+
+**The long tail is 147 s, and it is the hosts'.** A hospital's studies cannot move, so nothing can repeat or spread its work.
+
+Two faults of ours showed.
+
+- **The ledger's renewal stopped every hospital for 7 to 9 s.** After 100,000 Raft entries the members found a new cluster, and each first took 4 to 6 s to decode its log. Commits are now so frequent that this falls within the main job.
+- **The limit on staleness holds steps back while the servers have credits.** The job bears 144 steps. The log had 28 to 69 that were in no version yet, and the rest is divided among the servers, which leaves each about five.
+  In one look at `status`, that cost the largest hospital 66 ms a step at its home, and a middling one 330. On the quieter second set, lifting the limit gave the five largest 6%, which was within the noise.
+
+Then a second run met a fault every 30 s, eight in all. A server, a member, the coordinator and a hospital lost power, and all came back. A member and a server were paused, and two others were cut off.
+The longest gap at a healthy hospital was 4.4 s, where the target is 4. The calm run had had as long ones. That run lasted 280 s, and the hosts' noise hides what the faults cost in speed.
+
+## What stands in the way
+
+| | now | the limit | what binds |
+|---|---|---|---|
+| one machine (Zen 3, [in turn with 0.4.0](full-machine.md)) | 200 CPU ms a step | [100](processor-time.md#what-binds), for the arithmetic, TLS and TCP on 32 busy cores | Event loops take 40 ms in hundreds of small callbacks, and the kernel leaves cores idle. |
+| 60 quiet machines | about 620 s, projected from the largest hospitals' speed over 6 minutes | 275 s | Four steps in flight, of 430 ms each. Their payloads queue at two tunnels that are half full. |
+| 60 busy machines | 1,008 s | 340 s | The same with 650 ms, the limit on staleness, and one starved hospital |
+
+The main job's rules fix the four steps in flight. These are left to try:
+
+1. Lend a server the share of the staleness that the others do not use, or close rounds sooner. Measure the AUROC with it.
+2. Let a hospital that is behind the job's pace go first at its home, whatever its size.
+3. Speak to etcd by gRPC. [The two commits](vote-to-news.md) are a third of the way from a vote to its news.
