@@ -12,6 +12,7 @@ from splitledger.cluster.launcher import launch
 from splitledger.cluster.processes import Command, node_command
 from splitledger.config.folder import RunFolder
 from splitledger.errors import FatalError
+from splitledger.identity.credentials import Credentials
 from splitledger.learning import numerics
 from tests.clusters import Run, event, write_job
 
@@ -30,10 +31,10 @@ def spoiling(how: str, folder: RunFolder) -> Command:
     return command
 
 
-def train(home: Path, how: str, *lines: str) -> None:
+def train(home: Path, how: str, *lines: str, size: str = SIZE) -> None:
     async def finish() -> None:
         folder = RunFolder(home / "run")
-        job = write_job(home, SIZE, *lines)
+        job = write_job(home, size, *lines)
         async with launch(job, folder.root, spoiling(how, folder)) as cluster:
             await cluster.finish()
 
@@ -68,13 +69,36 @@ def test_a_hospital_blames_its_studies_only_if_they_are_at_fault(tmp_path: Path)
 
 
 def test_a_rebuild_from_changed_studies_names_the_step(tmp_path: Path) -> None:
+    """Made-up studies cannot change, so these are files. The record of them is lost as well."""
+    from tests.scans.sites import make_scans  # imports torch, which a node must not do so early
+
+    job = make_scans(tmp_path, "--hospitals", 2, "--studies", 80, "--epochs", 1).read_text()
+    size = f"trunk_servers = 2\nbatch_size = 4\n{job}"
     said = rf"hospital-0/1/\d+ \(batch {BAD_BATCH}\), which trunk-\d computed, now gives"
     with pytest.raises(FatalError, match=said):
-        train(tmp_path, "changed", event(0.8, "wipe", "hospital-0"))
+        train(tmp_path, "changed", event(0.8, "wipe", "hospital-0"), size=size)
+
+
+def change_a_label(node_file: Path) -> None:
+    from splitledger.data.opening import open_held
+    from tests.scans.test_corrections import flip_label
+
+    folder = RunFolder(node_file.parent.parent)
+    node, changed = folder.node("hospital-0"), folder.root.with_name("changed")
+    if not changed.exists():
+        own = Credentials(Path(node.credentials))
+        _, taken = open_held(node.own_job(), node.name, own.secret(), own.studies)
+        flip_label(changed.with_name(node.name) / "labels.csv", taken.names_in(BAD_BATCH)[0])
+        for record in own.folder.glob("studies*"):
+            record.unlink()
+        changed.touch()
 
 
 def spoil(how: str) -> None:
     numerics.pin()
+    if how == "changed":
+        change_a_label(Path(sys.argv[-1]))
+        return
     from splitledger.hospital.boundary import Exchange
     from splitledger.learning.hospital import BottomAndHead
     from splitledger.learning.studies import Batch
@@ -97,7 +121,7 @@ def spoil(how: str) -> None:
         if how == "scan-once":
             return Batch(scans * float("nan"), labels)
         # A label that is NaN is only missing.
-        return Batch(scans, 1 - labels if how == "changed" else labels + float("inf"))
+        return Batch(scans, labels + float("inf"))
 
     BottomAndHead._as_trained = spoilt
 
