@@ -7,6 +7,7 @@ import itertools
 import os
 import shutil
 import threading
+import time
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from unittest import mock
@@ -259,3 +260,14 @@ def test_another_secret_is_refused_also_just_after_a_segment_was_sealed(path) ->
     with pytest.raises(FatalError, match="different secret"):
         opened(path, b"another")
     assert read(path) == [0, 1]
+
+
+def test_a_command_waits_its_turn_for_a_record_but_not_for_ever(path: Path) -> None:
+    refused = pytest.raises(BadInputError, match="in use by another process")
+    with opened(path), mock.patch("splitledger.hospital.egress._TURN_S", -1), refused:
+        EgressFile.in_turn(path, SECRET)
+    other = EgressFile(path, SECRET, Waits())
+    with mock.patch("splitledger.hospital.egress.time", wraps=time) as clock:
+        clock.sleep = mock.Mock(side_effect=lambda _: other.close())
+        EgressFile.in_turn(path, SECRET).close()
+    clock.sleep.assert_called_once()

@@ -29,6 +29,7 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
+from splitledger.config.timing import LOOK_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.segments import (
     SEGMENT_BYTES,
@@ -59,12 +60,17 @@ log = logging.getLogger(__name__)
 _LINE_BYTES = 512  # no line is nearly as long
 _MOST_UNSYNCED_BYTES = 1 << 16  # a message that is given up on leaves its line waiting
 _WRITE_S = 0.2
+_TURN_S = 300.0  # for which a command waits for another
 _ANCHOR = re.compile(rb"\d{16} (?:[0-9a-f]{32}|-{32}) [0-9a-f]{32}\n")
 _SEALED = re.compile(rb"([ -~]+) ([0-9a-f]{32})\n")
 
 
 class TornError(DamagedError):
     """Beyond its anchor, a record ends in what may be a write that was cut short."""
+
+
+class InUseError(BadInputError):
+    """Another process is writing the record."""
 
 
 class Line(NamedTuple):
@@ -99,7 +105,7 @@ class EgressFile:
                 if not _is_named(self._file, path):  # its writer has just sealed it
                     raise BlockingIOError
             except BlockingIOError:
-                raise BadInputError(
+                raise InUseError(
                     f"{path} is in use by another process. Stop that process, or set `egress` in "
                     "the node file to another path."
                 ) from None
@@ -108,6 +114,21 @@ class EgressFile:
             self._anchor = files.enter_context(anchor_path(path).open("r+b", 0))
             self._writer = files.enter_context(contextlib.closing(Threads(1, "egress")))
             self._files = files.pop_all()
+
+    @classmethod
+    def in_turn(cls, path: Path, secret: bytes) -> "EgressFile":
+        """For the record that a hospital's commands share, with those that `serve` runs."""
+        until_s, has_said = time.monotonic() + _TURN_S, False
+        while True:
+            try:
+                return cls(path, secret, Waits())
+            except InUseError:
+                if time.monotonic() > until_s:
+                    raise
+            if not has_said:
+                log.warning("Waiting for another command of this hospital, which has %s.", path)
+                has_said = True
+            time.sleep(LOOK_S)
 
     async def note(self, departure: Departure) -> None:
         while len(self._unsynced) > _MOST_UNSYNCED_BYTES:

@@ -16,7 +16,7 @@ from splitledger.protocol.entries import Begin, encode
 from splitledger.protocol.messages import MAX_PROBE_PIECES, PROBE_PIECE_BYTES, Content, Probe, Terms
 from splitledger.protocol.ports import DeclinedError, Departure, Egress, LinkError
 from splitledger.protocol.steps import digest
-from splitledger.system.concurrency import Waits, every, now_s
+from splitledger.system.concurrency import every, now_s
 from splitledger.transport.network import OtherJobError, TlsNetwork
 from splitledger.transport.routes import Routes
 
@@ -59,7 +59,7 @@ async def probe(config: NodeConfig) -> Probed:
         network, egress = TlsNetwork.of(config, credentials), None
         stack.callback(network.close)
         if role_of(config.name) == "hospital":
-            egress = EgressFile(config.checks_egress_path, credentials.secret(), Waits())
+            egress = EgressFile.in_turn(config.checks_egress_path, credentials.secret())
             stack.callback(egress.close)
         await asyncio.gather(
             *(ask(server) for server in config.servers if server != config.name),

@@ -30,7 +30,7 @@ from splitledger.protocol.ports import LinkError
 from splitledger.protocol.steps import first_chain_hash
 from splitledger.storage.files import files_in, part_path
 from splitledger.storage.mirror import folder_in
-from splitledger.system.concurrency import Waits, every
+from splitledger.system.concurrency import every
 from splitledger.transport.network import TlsNetwork
 
 _WITNESSES = 2  # servers, as the facts that one tells a hospital are not signed
@@ -146,7 +146,7 @@ async def _ask_for_joins(config: NodeConfig) -> list[bool]:
     with (
         contextlib.closing(TlsNetwork.of(config, credentials)) as network,
         contextlib.closing(
-            EgressFile(config.checks_egress_path, credentials.secret(), Waits())
+            EgressFile.in_turn(config.checks_egress_path, credentials.secret())
         ) as egress,
     ):
         boundary = Boundary(config.name, network, egress, Cut(0, 0), _PATIENCE_S, policy)

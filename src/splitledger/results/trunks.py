@@ -94,7 +94,7 @@ class OverTheWire:
     def __init__(self, config: NodeConfig, job: Job, cut: Cut) -> None:
         credentials, self._gate = Credentials(Path(config.credentials)), Gate(config, job)
         credentials.require_valid(config.name)
-        self._egress = EgressFile(config.checks_egress_path, credentials.secret(), Waits())
+        self._egress = EgressFile.in_turn(config.checks_egress_path, credentials.secret())
         self._links = links = TlsNetwork.of(config, credentials)
         egress, policy = self._gate.guarding(self._egress, Waits()), self._gate.policy
         self._boundary = Boundary(config.name, links, egress, cut, job.usual_lease_s, policy)

@@ -40,7 +40,7 @@ class Feed(contextlib.ExitStack):
         self.model = model = open_hospital(BottomAndHead, job, config.name, credentials)
         self._job = job.counting({config.name: model.training_count})
         self.run = self.enter_context(asyncio.Runner()).run
-        egress = EgressFile(config.checks_egress_path, self.secret, Waits())
+        egress = EgressFile.in_turn(config.checks_egress_path, self.secret)
         self.network = network = TlsNetwork.of(config, credentials)
         self.callback(egress.close)
         self.callback(network.close)
