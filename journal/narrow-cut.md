@@ -6,11 +6,45 @@ for an epoch of under 10 minutes: 180,000 × 32,384 bytes are 466 s at that spee
 
 **The decision.** `network.cut_kib` divides each tensor into patches, and one learned matrix turns each patch into a code of 8-bit
 values. A second matrix in the trunk turns it back. Both start from a basis that every node fits for itself, on made-up pictures.
-The key is off by default. **The trials below are small, and [no target is shown at its full size](#what-is-still-to-do).**
+The key is off by default. [The whole main job](#the-whole-main-job) loses no AUROC at 32 KiB, and 0.002 at 16 or 8 KiB.
 
 All figures are of one process on a busy AMD EPYC (Zen 5, AVX-512). A case such as `32,side=1` is an argument of `benchmarks.narrow`.
 
-## From scratch
+## The whole main job
+
+```sh
+python -m benchmarks.narrow stand-in whole 32 16 8 4 --folded --seeds 123 1 2
+```
+
+These are all 100,000 steps at 40 sites, on 46def73a. Each run is one process with a median staleness of 59 steps.
+
+| KiB | times fewer bytes | seed 123 | seed 1 | seed 2 | beside the whole cut | worst site, seed 1 | held-out loss, seed 1 |
+|---|---|---|---|---|---|---|---|
+| 512 | 1 | 0.9058 | 0.9042 | 0.9066 | | 0.887 | 0.0781 |
+| 32 | 16 | 0.9055 | 0.9035 | 0.9069 | −0.0002 | 0.884 | 0.0785 |
+| 16 | 32 | | 0.9023 | | −0.0019 | 0.884 | 0.0802 |
+| 8 | 66 | | 0.9020 | | −0.0022 | 0.884 | 0.0802 |
+| 4 | 129 | | 0.8981 | | −0.0061 | 0.880 | 0.0835 |
+
+The target of 0.005 at 32 KiB is met in every seed. At 32 KiB the worst site is 0.004 higher, 0.003 lower and 0.004 lower. 16 and 8 KiB are within
+the target too, but by one seed only, and 4 KiB is not. 8 KiB is level with 16. We had guessed that a longer job would show a larger loss. It
+shows a smaller one: at a tenth of the job, 32 and 4 KiB had lost 0.003 and 0.014.
+
+**The method.** A narrow step takes about 60 ms, so these nine runs would have taken over twelve core-hours. `benchmarks/folded.py` computes the same
+gradients in float32 without storing the activations, and multiplies the widening into the trunk's first convolution. A run then took 36 to 59
+core-minutes, and all nine took seven hours. Updates, rounds, settling and scoring are the product's own. Two things check it:
+
+- Twenty steps of each run are also computed by the product. For the whole cut, the worst weight's gradient differs by 0.0002% in the median, and by
+  0.04% at most. For narrow cuts it differs by 0.06% to 0.15% in the median, and by 3.7% at most, where a code is rounded the other way.
+  With int8 left out of both, an early step differed by 0.001% to 0.14%.
+- A real `run` of the whole cut with seed 123, on 40 hospitals and 16 servers, scored 0.9057 and 0.880 at the worst site. The simulation gives
+  0.9058 and 0.880. The real run's median staleness was 87. No narrow cut has had such a real run.
+
+**A weakness that cost nothing here.** A secret bottom starts small, and its projection takes off the mean of the public bottom. After 150 steps
+of one site, 99.5% of the codes' energy was what all studies share, so int8 had few levels left for the rest. In an early step at 16 KiB, rounding
+changed the gradients by 40%. That may be why short jobs lose more. A hospital could take off its own bottom's mean, but we did not try that.
+
+## From scratch, in short trials
 
 ```sh
 python -m benchmarks.narrow stand-in whole 32 32,rate=0.1 32,side=1,rate=0.1 --share 0.02 --sites 4
@@ -32,7 +66,7 @@ That is 2,000 steps, a fiftieth of the main job, at four sites with secret botto
 | 4 | **patches of 8×8** | 55×8×8 | 0.804 | 167 |
 | 4.2 | 4 bits, and twice the values | 29×16×16 | 0.792 | 126 |
 
-Differences below 0.01 are noise here, and 0.81 is far from the whole job's 0.906, where a narrow cut may cost more. What the table
+Differences below 0.01 are noise here. What the table
 does show is that channels alone run out at 8 KiB, and that 4 bits lose more than twice the values gain.
 
 With `--share 0.1 --sites 10`, which is 10,000 steps, and seed 1 alone:
@@ -116,12 +150,25 @@ python -m benchmarks.narrow resnet whole 5 --seeds 1 2 3 4 5 --npz pneumoniamnis
 | four blocks of DINOv2 at 56 pixels | 29,184 | 0.929, 0.937, 0.936, 0.936, 0.927 | 0.933 |
 | with `cut_kib = 5` | 5,114 | 0.932, 0.933, 0.946, 0.930, 0.922 | 0.933 |
 
-At `--pixels 112`, with seeds 1 and 2:
+At larger sizes, on 46def73a, with `--pixels 112` or `224`. A run at 224 pixels takes 7 to 13 core-minutes.
 
-| network | whole | AUROC | `cut_kib` | AUROC |
+| network | pixels | KiB | seeds 1 to 5 | mean |
 |---|---|---|---|---|
-| ResNet-18 | 203 KiB | 0.961, 0.962 | 8 | 0.960, 0.962 |
-| DINOv2 | 101 KiB | 0.929, 0.921 | 16 | 0.938, 0.928 |
+| ResNet-18 | 112 | 203, whole | 0.963, 0.964, 0.963, 0.966, 0.952 | 0.961 |
+| | | 8 | 0.963, 0.963, 0.962, 0.964, 0.955 | 0.961 |
+| | 224 | 810, whole | 0.947, 0.957, 0.953, 0.954, 0.950 | 0.952 |
+| | | 32 | 0.951, 0.958, 0.949, 0.955, 0.951 | 0.953 |
+| DINOv2 | 112 | 101, whole | 0.929, 0.921, 0.936, 0.915, 0.929 | 0.926 |
+| | | 8 | 0.941, 0.930, 0.937, 0.932, 0.929 | 0.934 |
+| | 224 | 389, whole | 0.927, 0.915, 0.934; two runs were stopped for lack of time | 0.925 |
+| | | 32 | **0.905**, 0.929, 0.939, 0.920, 0.926 | 0.924 |
+
+All means are within the target of 0.01, but DINOv2 at 224 pixels has only three pairs, whose means are 0.925 and 0.924. **Its first narrow seed
+lost 0.022,** because one site scored 0.813, where the worst site of the whole cut had 0.912. We do not know why. A run of that seed with frozen projections (`32,rate=0`) was stopped
+too, and is the thing to try first. The narrow cut's held-out loss was also higher in all three pairs: 0.398 against 0.382 in the mean.
+
+On that commit, `benchmarks.finetuning` with seeds 1 to 5 gave whole cuts a mean of 0.962 for ResNet-18, 0.933 for DINOv2 and 0.936 with LoRA.
+Those are [the figures that release 0.4.0 recorded](results-before-0.5.md#pretrained-networks). These jobs are too short to [share sums](shared-sums.md#accuracy).
 
 With `one_model`, whose projection at the hospital is frozen, ResNet scored 0.949 whole and 0.955 at 5 KiB, with seed 1. These X-rays
 have only 28×28 pixels, so they flatter any compression. The rate was chosen on seed 1 of this same test split: a tenth of the
@@ -155,14 +202,28 @@ tried only with 4 epochs, and is the highest that we tried. The main job's stand
 
 `splitledger leakage JOB --steps 150`, for the stand-in with `studies = [4800]` and `data.held_out = 128`:
 
-| `cut_kib` | likeness, known bottom | matched | likeness, secret bottom | matched |
-|---|---|---|---|---|
-| not set | 1.00 | all | 0.89 | all |
-| 32 | 0.98 | all | 0.69 | all |
-| 4 | 0.35 | all | 0.35 | 28% |
+| `cut_kib` | likeness, known bottom | with the earlier attack | likeness, secret bottom | with the earlier attack | matched |
+|---|---|---|---|---|---|
+| not set | 1.00 | | 0.89 | | all |
+| 32 | 0.99 | 0.98 | 0.83 | 0.69 | all |
+| 16 | 0.94 | | 0.81 | | all |
+| 4 | 0.89 | 0.35 | 0.76 | 0.35 | all |
 
-The attacks were not adapted. They do not use the trunk's own widening, so the lower figures may show only a weaker attack. Labels
-leak as before at 32 KiB.
+**The earlier figures at 4 KiB looked like protection, and were only a weak attack.** Many pictures give the same codes, and least squares
+found one that was no scan. Since ea89085c the search is for the likeliest picture by the public scans' spectrum. In one trial at 4 KiB, a known bottom
+gave 0.45 by least squares, 0.72 by a trained decoder and 0.91 by that search. An imitated bottom gave 0.65 by the decoder, and 0.75 by the search.
+These figures are still floors. Labels leak as before: the attack by the public head has an AUROC of 1.00 at 32 and at 4 KiB.
+
+## On an enrolled alliance
+
+We used a network that nothing was tuned for: ConvNeXt's blocks on 47×39 X-rays, with 22 channels last at the cut and BatchNorm in the trunk. Its
+39 KiB were narrowed to 3, at two hospitals and two servers under `serve`. It trained to an AUROC of 0.93. In mid-job one hospital's hours were
+closed, edited wrongly, and opened with a higher limit. No step was refused, and `status` named the hours. A job with `[start]` and one with
+`one_model` followed. The exported model agreed with the kit's to 0.002, and `fit` scored 0.92 at a third site. The hospitals' replays gave
+the same bits. One said "not fully checked", as a starved second server had not reopened the closed job in time. Two things were wrong:
+
+- [`submit` took a size that could not be reached](bugs/submit-took-a-job-that-no-node-could-build.md).
+- `cuts --link-mbit-s` [went by the stand-in's sizes](counting-bytes.md#predictions-beside-real-runs), and suggested a setting that sent five times what the job did.
 
 ## Choices that have no numbers
 
@@ -184,39 +245,8 @@ native kernels in which a server and a hospital were killed, both replayed to th
 `export`, `replay`, `one_model` and `[start]`.
 The constants of `bases.py` and `narrowing.py` may change until a release has stored a job with the key, and never afterwards.
 
-1. **The main job within 0.005 AUROC at 32 KiB over three seeds, and the curve down to 4 KiB.** Measured only at a tenth, with one
-   seed. On 32 cores, one run at a time. The report has `auroc.mean` and `activation_bytes`.
-
-   ```sh
-   for kib in whole 32 16 8 4; do for seed in 1 2 3; do
-     sed "s/^seed = .*/seed = $seed/" examples/alliance.toml > job.toml
-     [ $kib = whole ] || printf '[network]\ncut_kib = %s\n' $kib >> job.toml
-     splitledger run job.toml --dir runs/narrow-$kib-$seed
-   done; done
-   ```
-
-   If 32 KiB misses, try other patches and rates first. Each of these takes a core for about half an hour:
-
-   ```sh
-   for case in whole 32 32,side=4 32,rate=0.3 32,basis=drawn 16 16,side=8; do for seed in 1 2 3; do
-     python -m benchmarks.narrow stand-in $case --share 0.25 --seeds $seed &
-   done; done; wait
-   ```
-
-2. **ResNet-18 and a ViT within 0.01 over five seeds.** Measured only for the shortened networks at small sizes, above. At the usual
-   size, which is still made from 28×28 X-rays:
-
-   ```sh
-   for kind in resnet dino; do for case in whole 32 16; do for seed in 1 2 3 4 5; do
-     python -m benchmarks.narrow $kind $case --pixels 224 --seeds $seed --npz pneumoniamnist.npz &
-   done; done; done; wait
-   ```
-
-   X-rays of real resolution and whole networks are untried. Tokens are the likelier to miss, as each is narrowed alone: DINOv2
-   starts badly at 16 KiB. Patches of neighbouring tokens would need to know their grid.
-3. **An epoch of under 10 minutes at 100 Mbit/s and 20 ms** is [projected to be met](lanes.md#the-thin-epoch), but has not run whole. While its payloads travelled whole, it would have taken 15 minutes. The target needs 9.4 steps a second, and
-   the link allows 12. `python -m benchmarks.links --mbit-s 100 --round-trip-ms 20 splitledger`, with `cut_kib = 32` in its job, made
-   6.1, 6.3 and 6.3 on 6a30a231 with three half-idle cores, and 5.5 and 5.1 beside other work. With 8 steps in flight it made 5.5 and
-   4.7. A gradient of 1 MiB took 250 ms to come down, where its bytes need 83 ms. So the transport was the limit. Before the pools
-   of lanes, 4d922367 made 6.4 with 4 steps in flight and 6.0 with 8.
+1. 16, 8 and 4 KiB have one seed each at full size, and no narrow main job has run whole on real nodes.
+2. X-rays of real resolution and whole networks are untried: ours are made from 28×28 pixels, and the networks are shortened. Tokens are the
+   likelier to suffer, as each is narrowed alone. Patches of neighbouring tokens would need to know their grid.
+3. An epoch of under 10 minutes at 100 Mbit/s and 20 ms is [projected to be met](lanes.md#the-thin-epoch), but has not run whole.
 4. Every process fits the basis at its start, which was not timed for a large model or a volume.
