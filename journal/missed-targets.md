@@ -7,6 +7,8 @@ We set these targets for this release or an earlier release, and did not reach t
 | ResNet-50 on 16 servers, and ViT-B/16 on one machine, reach 85% of their passes alone. | ResNet-50 reaches [68%](results-before-0.5.md#large-networks). ViT-B/16 reaches [64%](busy-cores.md#vit-b16): 7.6 of 11.8 studies a second, over 518 s on 32 cores of a virtual AMD Zen 3. That job had only 590 steps, 2 trunk servers and 3 hospitals, so that it fitted a disk of 78 GiB. |
 | An epoch of the main job with ResNet-50 takes 25 minutes on 16 servers of 64 cores. | It has not been run. In [a simulation](fast-rounds.md#the-real-code-on-sixteen-simulated-servers), rounds carry 95 steps a second, and the job's first 2% make 73, which would be 23 minutes. |
 | On one machine of 32 cores, the main job makes 1.5 times the steps a second of release 0.4. | It makes [1.03 times as many](full-machine.md#compared-with-040), on a Zen 3. |
+| On separate machines, the epoch takes at most 1.25 times as long as its bytes, and no healthy hospital waits over 4 s. | It took [3.0 times as long, and the longest gap was 9.1 s](where-the-time-goes.md#the-whole-job). |
+| The largest hospital's step takes 170 ms at 4.6 Gbit/s, 200 ms beside its neighbours, and 140 ms at 10 Gbit/s. | It takes [207 to 243, 267 to 273, and 169 to 184 ms](one-step.md). |
 | A step's news comes within 20 ms of its vote, beyond the round trip. | It took [60 ms at the median](vote-to-news.md) on 60 machines, before the members' load was cut. |
 | Without its pass, a step costs the servers 4 ms of processor time for each MB of weights. | It costs [5 to 14 ms](gradients.md#a-running-subtotal), depending on the machine. |
 | ResNet-18 and a ViT at 8 hospitals come within 0.01 AUROC of pooled training. | ResNet-18 is [0.014 lower, and the ViT 0.013 to 0.026 lower](results-before-0.5.md#real-networks). |

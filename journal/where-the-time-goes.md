@@ -7,6 +7,9 @@ machine's host kept for other work. Both count until 90% of the hospitals had sa
 
 The whole of `examples/alliance.toml` ran once on 01ff5826, on 32 virtual cores of an AMD EPYC (Zen 5, AVX-512). **It took 607 s,** refused no step, and reached an AUROC of 0.906. The longest gap was 2.7 s.
 
+**The limit is 128 s, so the job took 4.7 times that.** With all 32 cores busy, `python -m benchmarks.floors` needs 41 CPU ms for what a step cannot avoid: 14 for the arithmetic, 9 for encryption, 14 for the loopback
+and 4 for hashing. It runs each part alone in a loop, so its caches are warmer than any job's can be.
+
 | seconds until a hospital had | half of them | 90% | the last |
 |---|---|---|---|
 | saved its first step | 1.3 | 2.2 | 2.9 |
@@ -171,6 +174,7 @@ The longest gap at a healthy hospital was 4.4 s, where the target is 4. The calm
 
 | | now | the limit | what binds |
 |---|---|---|---|
+| one machine (Zen 5, above) | 145 CPU ms a step, on 24 busy cores | 41, on 32 | The work that the limit counts takes twice as long in a job. The rest is as in the next row. |
 | one machine (Zen 3, [in turn with 0.4.0](full-machine.md)) | 200 CPU ms a step | [100](processor-time.md#what-binds), for the arithmetic, TLS and TCP on 32 busy cores | Event loops take 40 ms in hundreds of small callbacks, and the kernel leaves cores idle. |
 | 60 quiet machines | about 620 s, projected from the largest hospitals' speed over 6 minutes | 275 s | Four steps in flight, of 430 ms each. Their payloads queue at two tunnels that are half full. |
 | 60 busy machines | 1,008 s | 340 s | The same with 650 ms, the limit on staleness, and one starved hospital |
