@@ -160,7 +160,7 @@ where `run` estimates up to 20 GiB. The estimate counts the groups' buffers, but
 
 Four times 0.4.0's speed is thus likely for ResNet-50, and not shown. More steps in flight made larger groups and staler steps,
 but no more steps a second. The servers wrote about 950 MB a second, and 18 cores were idle, so we believe that the disk binds.
-**ViT-B/16 is not usable with cheap passes on this disk,** with groups or without.
+**ViT-B/16 was not usable with cheap passes on this disk,** with groups or without. [A later comparison](slow-disks.md#in-turn-with-040) is complete, and has both mended.
 
 ### Why steps are refused as `not-ready`
 
@@ -228,7 +228,6 @@ That was the first check. [Fast rounds](fast-rounds.md) has the one that replace
 
 ## What is left
 
-- End the refusals on a disk that is full of writes, and then measure both networks three times in turn with 0.4.0.
 - Measure accuracy at the staleness that the larger `in_flight` brings, and lower it again if that costs any.
 - Have someone who wrote none of this kill, pause and wipe servers in mid-group and mid-round, under load.
 - `tests/independent/` and `tests/promises/` do not know the two entries. Their jobs have the stand-in, which makes no

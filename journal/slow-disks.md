@@ -5,8 +5,8 @@
 **The decision.** A server stores one group at a time, and begins only as many steps as its next sums can take (`trunk/passes/gathering.py`). A site keeps
 its home while its steps wait. A large file is synced a chunk at a time, and a large trunk's steps outlast some seconds without the ledger.
 
-**What is shown.** On 32 cores, the first half of this (5becdf09) made 2.0 to 2.8 steps a second. No lease expired, but two fifths of the steps were still refused as `not-ready`.
-The two changes that answer that (748f018c, 9f413eca) **have not run on 32 cores.** Nor has anything here run in turn with 0.4.0.
+**What is shown.** [In turn with 0.4.0](#in-turn-with-040) on 32 cores, ResNet-50 made 15.4 to 17.5 steps a second, where 0.4.0 made 1.5 to 1.9. The ViT made 3.1 to 4.4, where 0.4.0 nearly stood still.
+No step was refused as `not-ready`. A step cost 13% to 17% of a lone step's bytes and writes.
 
 ## The limit
 
@@ -70,7 +70,7 @@ On a disk of 300 MB/s, the job makes 1.9 steps a second with none refused, where
 Our first rule for holding back gave no credit while a gradient queued. All waiting steps then began together, and 6 to 9 were still refused. Remembering 32 steps for the lease, and not 8, did as well as
 the least lease while nothing hung. We did not try it with hangs.
 
-## On 32 cores
+## The first half on 32 cores
 
 `python -m benchmarks.storing vit-b16 --seconds 75 --set disks.history_mib=13306` ran on 5becdf09, on 32 quiet cores of an AMD EPYC (family 25, AVX2), with the checks for room on the disk switched off.
 It counts from the first saved step. **The runs of 0.4.0 and of ResNet-50 did not start.** We believe that we gave 0.4.0 a `history_mib` below its least, and the build lacked MONAI, which ResNet-50 needs.
@@ -117,6 +117,91 @@ In the simulator we gave every node's small syncs a median time that changes eac
 | 0.9 s | 1.4 to 2.7 | 2.0 to 2.7 | 182 | 1 |
 | 1.3 s | 0.5 to 0.9 | 1.2 to 1.7 | 264 | 8 |
 
+## In turn with 0.4.0
+
+`python -m benchmarks.storing NETWORK --seconds 60 --set disks.history_mib=N` ran on beadade7 and on 30982109 in turn, three times each, on 32 cores of a virtual AMD EPYC (family 25, AVX2, no AVX-512).
+It has 8 uneven hospitals and 3 servers on one disk, scans of 32 pixels and batches of 4. Each release chose its own `in_flight`. N was 5400 for ResNet-50. For the ViT it was 19500 with 0.4.0 and 13306 now, just above each one's least.
+
+0.4.0 ran with today's `storing.py`, `networks.py`, `meter.py` and `processor.py` in its `benchmarks/`. It asks for 226 GiB for the ViT, and the disk had 79, so its `DiskNeeds.is_small` was made to return `True`,
+which switches off the checks for room. 30982109 ran unchanged. No run was verified or replayed. The steps saved and refused are those of a whole run, with its start and its end.
+
+| ResNet-50 | 0.4.0 | 30982109 |
+|---|---|---|
+| steps a second | 1.48, 1.88, 1.45 | **16.55, 15.37, 17.52** |
+| steps saved | 91, 114, 88 | 994, 956, 1,075 |
+| refused as `not-ready` | 135, 143, 120 | 0, 0, 0 |
+| refused as `server-lost` | 0, 0, 2 | 0, 3, 0 |
+| steps in a saved sum | 1 | 9.0, 8.5, 9.3 |
+| rounds | 2, 3, 3 | 21, 21, 23 |
+| the stalest step | 46, 60, 55 | 174, 206, 193 |
+| MB on the loopback for a saved step | 438, 395, 415 | 28, 31, 28 |
+| MB that servers wrote for a saved step | 665, 586, 627 | 39, 43, 39 |
+| MB/s that the disk wrote | 892, 1,024, 853 | 661, 669, 695 |
+| a sync of 4 KiB, in ms: median | 86, 376, 369 | 2, 3, 2 |
+| the same: longest | 2,436, 2,383, 2,589 | 153, 145, 288 |
+| the most GiB on the disk | 15.4, 20.9, 16.7 | 9.8, 9.5, 11.0 |
+| % of the processors' time that was idle | 75, 81, 83 | 47, 49, 47 |
+| % that the host took | 3.6, 0.0, 0.6 | 2.2, 3.6, 2.1 |
+
+| ViT-B/16 | 0.4.0 | 30982109 |
+|---|---|---|
+| steps a second | 0.13, 0.12, 0.07 | **3.37, 3.12, 4.35** |
+| steps saved | 9, 8, 7 | 203, 188, 262 |
+| refused, all as `not-ready` | 141, 131, 131 | 0, 0, 0 |
+| steps in a saved sum | 1 | 8.5, 7.5, 9.4 |
+| rounds | 0 | 4, 5, 7 |
+| the stalest step | 8, 7, 6 | 147, 136, 123 |
+| MB on the loopback for a saved step | 6,722, 8,515, 13,332 | 106, 117, 112 |
+| MB that servers wrote for a saved step | 9,591, 13,256, 19,031 | 157, 178, 164 |
+| MB/s that the disk wrote | 1,079, 1,341, 1,094 | 517, 538, 723 |
+| a sync of 4 KiB, in ms: median | 62, 17, 16 | 19, 10, 6 |
+| the same: longest | 3,885, 3,842, 3,911 | 137, 1,362, 717 |
+| the most GiB on the disk | 25.9, 21.8, 21.9 | 18.3, 18.5, 16.8 |
+| % of the processors' time that was idle | 77, 79, 83 | 47, 57, 44 |
+| % that the host took | 0.3, 0.0, 0.0 | 10.0, 0.3, 0.1 |
+
+The machine ran nothing else, but its host was busy during the first pair of runs. We cannot see who shared the disk.
+
+**Both targets are met:** four times the steps a second, and a quarter of the bytes and of the writes. Our worst run against the best of 0.4.0 has 8.2 times the speed with ResNet-50, and 24 times with the ViT.
+But those ratios flatter us, as 0.4.0 stores most of its gradients only to refuse their steps. The fairer measure is a lone step that is never refused, as [counted above](#the-limit):
+
+| | ResNet-50 | ViT-B/16 |
+|---|---|---|
+| our bytes on the loopback, of a lone step's 209 and 755 MB | 13% to 15% | 14% to 15% |
+| our writes, of its 296 and 1,071 MB | 13% to 15% | 15% to 17% |
+| lone steps a second that the disk would allow, at the most that it wrote for 0.4.0 | 3.5 | 1.25 |
+| our speed, in multiples of that | 4.4 to 5.1 | 2.5 to 3.5 |
+| the limit of 29 and 8 steps a second, in multiples of our speed | 1.7 to 1.9 | 1.8 to 2.6 |
+
+The longest small sync was 2.4 to 3.9 s with 0.4.0, which is about as long as a server waits for the ledger, or longer. Now it is at most 1.4 s. So we believe that the sync of each chunk
+ended the refusals. We did not run it without the servers' new patience, so we cannot say what each gains by itself here.
+
+Two things are worse than we expected. Some of ResNet-50's steps were up to 206 stale, which is beyond the bound, so they were heeded less. We did not count them. And in two of its runs a server
+suspected a sound one, and in one of those 3 steps were refused as `server-lost`. We did not keep the logs that would say why.
+
+### The ViT for longer, and 0.4.0 with fewer steps in flight
+
+A minute holds only a few of the ViT's rounds, and 0.4.0 might do better with less to store at once. So the same commits ran in turn again, on a quiet host with the same kind of processor.
+0.4.0 ran `benchmarks.storing` for 45 s with `--set in_flight=1`. It made **0.42, 0.53 and 0.47 steps a second**, saved 20, 25 and 22 steps, and still refused 34, 34 and 38 as `not-ready`. Our worst run above has 5.9 times the speed of its best.
+
+30982109 ran `python -m benchmarks.networks vit-b16 --side 32 --batch 4 --measure cluster --seconds 100 --set disks.history_mib=13306`, which leaves out two rounds and counts only steps that are in a round.
+
+| ViT-B/16, over 14 rounds in 112 to 114 s | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| steps a second | 3.97 | 4.65 | 4.47 |
+| refused | 0 | 0 | 0 |
+| steps in a saved sum | 10.4 | 11.9 | 11.5 |
+| MB for a step: on the loopback, written | 114, 154 | 90, 119 | 106, 147 |
+| a round in s: median, longest | 6.9, 18.3 | 7.0, 23.5 | 6.9, 18.7 |
+| staleness: median, most | 87, 237 | 92, 147 | 90, 189 |
+| the longest gap between saved steps, in s | 11.9 | 9.3 | 9.2 |
+| cores: rounds, passes, servers' other work, idle | 9.7, 3.8, 3.6, 13.3 | 9.6, 4.2, 3.2, 13.4 | 9.7, 4.2, 3.4, 12.9 |
+| GiB: on the disk at the end, in memory | 28.7, 61.9 | 27.6, 59.8 | 25.9, 61.4 |
+
+**The rounds now seem to bind the ViT, and not the disk.** One ends every 8 s and takes 7 s at the median, so they follow each other with hardly a pause. They take more than twice the processor time of the passes,
+and the servers' logs say mostly that they wait for the optimiser. Rounds had 32 to 35 steps on average. Even full ones of 47 would allow only 5.8 steps a second. The servers wrote 550 to 660 MB/s, where 0.4.0 had the disk write 890 to 1,020.
+We have not tried quicker rounds to prove it, nor traced the longest round of each run.
+
 ## One path
 
 A lone step from a buffer is now a group of one at its server too: the same loop chooses it, and the next group waits for it. It keeps its own two entries. To drop those would delete no code, as stored jobs
@@ -124,7 +209,9 @@ need `Save` and `Seal`, and would cost the stand-in [two commits in turn for eac
 
 ## What is left
 
-- Run both networks on 32 cores in turn with 0.4.0, with MONAI installed. Give 0.4.0's ViT the `history_mib` that its error names. If steps are still refused, time the syncs.
+- Shorten the ViT's rounds, and find what makes one of them last 18 to 23 s.
+- Count both networks' steps beyond the bound on staleness, and find why a server suspects a sound one.
+- Find why servers made replicas again in at least five of the ViT's six runs, although no fault was planted.
 - At 100 MB/s for all three servers, a sum takes 30 to 40 s. The coordinator then takes sound servers for stragglers, and 57 steps were refused as `server-lost` beside 128 saved.
 - Larger groups need more steps in flight, and so more staleness. Sums of 16 bits would halve the bytes, and their accuracy is not measured.
 - Deleting a gradient takes about 0.15 s on a file system with `discard`, and the first copy into a buffer takes up to 2 s of page faults.

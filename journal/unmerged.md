@@ -34,7 +34,6 @@ and its longest gap, of 38 s, say nothing of the product's speed.
 
 ## Leads
 
-- The mends for [a large trunk's refusals as `not-ready`](slow-disks.md#steps-that-are-refused-as-not-ready) have not run on 32 cores.
 - On one machine, the longest gap and the staleness are [worse than with 0.4.0](full-machine.md#compared-with-040), and nobody has traced why.
 - The drill of a long job [keeps 85 of its 87 rows](promises.md), and has not been played since its last changes. Most other scenarios, the mutants and the drills have not run on this release's code.
 - `evaluate` takes 111 s for 180,000 studies.
