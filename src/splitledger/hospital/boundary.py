@@ -20,6 +20,7 @@ from typing import Any, Self, TypeVar
 import msgspec
 from blake3 import blake3
 
+from splitledger.knobs import knob
 from splitledger.buffers import aligned_buffer
 from splitledger.concurrency import both, now_s, race, stop
 from splitledger.config.policy import Policy
@@ -169,6 +170,13 @@ def begin_step(
     model: HospitalModel, state: bytes, batch: int, has_lanes: bool
 ) -> tuple[HospitalPass, Parcel | Unfinished]:
     """Like `begin_pass`, but it leaves what it can to be computed behind the wire."""
+    if knob("hashing"):
+        own = model.begin(state, batch)
+        (data, make), hasher = own.leaving(), blake3()
+        for start in range(0, len(data), 1 << 20):
+            make(min(len(data), start + (1 << 20)))
+            hasher.update(data[start : start + (1 << 20)])
+        return own, Parcel(data, hasher.digest(DIGEST_BYTES))
     if not has_lanes:
         return begin_pass(model, state, batch)
     own = model.begin(state, batch)
@@ -478,7 +486,11 @@ class Exchange:
             if self._lanes.downloads.is_thin:
                 await self._turn.enter_async_context(self._lanes.downloads.turn(_THIN_TURN))
             await turn_back()
+            if knob("arriving"):
+                told = arriving_in(into)
+                self._channel._socket.arriving = lambda left: told(len(into) - left)
             await self._channel.receive_payload(self._gradient_bytes, into)
+            self._channel._socket.arriving = None
         if into:  # with one model there is none, which says nothing of the link
             self.download_s = self._lanes.downloads.note(now_s() - began_s, bool(down))
             self.were_slow = self.were_slow[0], self._lanes.downloads.was_slow

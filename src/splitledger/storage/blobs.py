@@ -27,6 +27,7 @@ import msgspec
 import numpy as np
 from blake3 import blake3
 
+from splitledger.knobs import knob
 from splitledger.buffers import Recycler, aligned_buffer
 from splitledger.concurrency import Signal
 from splitledger.protocol import chunks
@@ -313,7 +314,7 @@ class BlobFiles:
             if is_last and draft.so_far.digest(DIGEST_BYTES) != blob.digest:
                 raise OSError(f"{blob.kind} {blob.label} does not match its digest")
             draft.file = file = draft.file or _new_draft(path)
-            _append(file, memoryview(chunk), is_cached=blob.kind == "gradient")  # to be added up
+            _append(file, memoryview(chunk), is_cached=blob.kind == "gradient" and not knob("direct"))  # to be added up
             if not is_last:
                 return
             os.fsync(file.fileno())

@@ -20,6 +20,7 @@ import socket
 import weakref
 from collections.abc import AsyncIterator, Callable, Mapping
 
+from splitledger.knobs import knob
 from splitledger.concurrency import every, first_cause, now_s
 from splitledger.config.job import MEMBERS
 from splitledger.config.limits import Limits
@@ -167,6 +168,7 @@ class TlsNetwork:
         if peer not in self._servers:
             raise LinkError(f"no address is known for {peer}")
         self._valve.look()
+        purpose = purpose or "e%d" % knob("era")
         reused = self._reuse(peer, purpose)
         channel, way = (reused, purpose) if reused else await self._connect_somehow(peer, purpose)
         try:

@@ -8,6 +8,7 @@
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
 
+#include <emmintrin.h>
 #include <errno.h>
 #include <linux/tcp.h>
 #include <math.h>
@@ -173,7 +174,20 @@ static size_t read_for(Session *self, char *into, size_t size, int for_ms, int *
     long until_ms = now_ms() + for_ms;
     size_t done = 0, count;
     for (int has_filled = 0; done < size;) {
-        if (SSL_read_ex(self->ssl, into + done, size - done, &count)) {
+        if (for_ms & 1) {
+            _Alignas(64) char record[RECORD_BYTES];
+            if (SSL_read_ex(self->ssl, record, least(sizeof record, size - done), &count)) {
+                char *to = into + done;
+                size_t at = least(count, -(size_t)to % 64);
+                memcpy(to, record, at);
+                for (; at + 64 <= count; at += 64)
+                    for (int k = 0; k < 64; k += 16)
+                        _mm_stream_si128((__m128i *)(to + at + k), _mm_loadu_si128((__m128i *)(record + at + k)));
+                memcpy(to + at, record + at, count - at);
+                done += count;
+                continue;
+            }
+        } else if (SSL_read_ex(self->ssl, into + done, size - done, &count)) {
             done += count;
             continue;
         }
@@ -186,6 +200,7 @@ static size_t read_for(Session *self, char *into, size_t size, int for_ms, int *
         if (*error)
             break;
     }
+    _mm_sfence();
     return done;
 }
 

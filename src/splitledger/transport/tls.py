@@ -10,6 +10,7 @@ import socket
 import threading
 from typing import Literal
 
+from splitledger.knobs import knob
 from splitledger.errors import BadInputError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, copied_to_memory
@@ -61,7 +62,13 @@ class Tls:
         return TlsSocket(plain, self._sessions(plain))
 
 
+import ctypes, os
+_cpu = ctypes.PyDLL(None).sched_getcpu
+
+
 class TlsSocket:
+    _paced = _window = 0
+    arriving = None
     """A socket and its session. The event loop drives it, except while a pump has it."""
 
     def __init__(self, plain: socket.socket, session: Session) -> None:
@@ -125,6 +132,43 @@ class TlsSocket:
 
     def _pump(self, direction: Direction, buffer: memoryview) -> int:
         with self._pump_lock:
-            if direction == "pump_in":
+            plain, big = self._plain, len(buffer) > 2 << 20
+            if knob("paced") and not self._paced:
+                self._paced = True
+                plain.setsockopt(socket.SOL_SOCKET, 47, 0x7FFFFFFF.to_bytes(8, "big")[::-1][:4] + b"\x10\0\0\0")
+            if direction == "pump_out":
+                if big and knob("follow"):
+                    os.sched_setaffinity(0, {_cpu()})
+                try:
+                    return self._session.write(buffer, _TURN_MS)
+                finally:
+                    if big and knob("follow"):
+                        os.sched_setaffinity(0, os.sched_getaffinity(os.getpid()))
+            if (window := knob("window")) or self._window:
+                self._window = window
+                plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, window << 17 or 30 << 20)
+            if not big:
                 return self._session.read_into(buffer, _TURN_MS)
-            return self._session.write(buffer, _TURN_MS)
+            done, follows, lowat, turn = 0, knob("follow"), knob("lowat"), _TURN_MS + knob("streaming")
+            try:
+                if follows:
+                    done = self._session.read_into(buffer[: 1 << 14], _TURN_MS)
+                    os.sched_setaffinity(0, {plain.getsockopt(socket.SOL_SOCKET, 49)})
+                tail = len(buffer) - (1 << 19)
+                if lowat:
+                    plain.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1 << 18)
+                while done < tail:
+                    end = min(tail, done + (2 << 20)) if self.arriving else tail
+                    done += self._session.read_into(buffer[done:end], turn)
+                    if done < end:
+                        return done
+                    if self.arriving:
+                        self.arriving(len(buffer) - done)
+                if lowat:
+                    plain.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, lowat := 1)
+                return done + self._session.read_into(buffer[done:], turn)
+            finally:
+                if lowat:
+                    plain.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+                if follows:
+                    os.sched_setaffinity(0, os.sched_getaffinity(os.getpid()))
