@@ -71,13 +71,7 @@ from splitledger.transport.incoming import Incoming
 from splitledger.transport.limits import CORE_ANSWER_BYTES, ConnectionLimits
 from splitledger.transport.link import Link
 from splitledger.transport.outgoing import Outgoing
-from splitledger.transport.routes import (
-    Routes,
-    accept,
-    listener_at,
-    unpaced_if_local,
-    without_delay,
-)
+from splitledger.transport.routes import Routes, accept, listener_at, without_delay
 from splitledger.transport.tls import Tls
 from splitledger.transport.trust import Trust, handshake_failure
 from splitledger.transport.tunnels import Tunnels
@@ -381,7 +375,7 @@ class TlsNetwork:
     ) -> None:
         """Whatever a caller brings about ends its connection, and never the server."""
         try:
-            secure = self._answering.secure(unpaced_if_local(without_delay(plain)))
+            secure = self._answering.secure(without_delay(plain))
         except (OSError, MemoryError) as error:
             return log.warning("could not accept a connection: %s", error)
         channel = TlsChannel(secure, SERVER_SILENCE_S)

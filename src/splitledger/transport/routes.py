@@ -86,7 +86,7 @@ class Routes:
         with contextlib.ExitStack() as unless_connected:
             try:
                 plain = unless_connected.enter_context(without_delay(socket.socket()))
-                self._prepare(plain)
+                self._prepare(_unpaced_if_local(plain, number))
                 async with asyncio.timeout(timing().silence_s):
                     await asyncio.get_running_loop().sock_connect(plain, (number, port))
             except (OSError, OverflowError) as error:
@@ -98,7 +98,7 @@ class Routes:
                     + ("" if self._proxy else ", or set `proxy` in the node file")
                 ) from None
             unless_connected.pop_all()
-        return unpaced_if_local(plain)
+        return plain
 
     async def _ask_for_tunnel(self, plain: socket.socket, address: str) -> bytes:
         """In TLS we speak first, so all that arrives here is the proxy's own answer."""
@@ -139,7 +139,8 @@ def is_inbox(address: str) -> bool:
 
 def listener_at(address: str) -> socket.socket:
     if not is_inbox(address):
-        return socket.create_server(split_address(address), backlog=1024)
+        listener = socket.create_server(split_address(address), backlog=1024)
+        return _unpaced_if_local(listener, listener.getsockname()[0])
     door, _, label = address.partition("/")
     with contextlib.ExitStack() as unless_connected:
         inbox = unless_connected.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET))
@@ -199,9 +200,12 @@ def is_local(connection: socket.socket) -> bool:
     return is_unix or ipaddress.ip_address(connection.getpeername()[0]).is_loopback
 
 
-def unpaced_if_local(connection: socket.socket) -> socket.socket:
-    """Within one machine nothing is congested, and BBR's timers are a tenth of a payload's cost."""
+def _unpaced_if_local(unconnected: socket.socket, number: str) -> socket.socket:
+    """Within one machine nothing is congested, and BBR's timers are a tenth of a payload's cost.
+
+    A connection that has begun with BBR stays paced, whatever algorithm it is given afterwards.
+    """
     with contextlib.suppress(OSError):
-        if is_local(connection):
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
-    return connection
+        if ipaddress.ip_address(number).is_loopback:
+            unconnected.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+    return unconnected
