@@ -24,6 +24,8 @@ enum {
     FRAMING_BYTES = 22,    /* a record's header, type and tag */
     HEAD_BYTES = 13,       /* of a piece */
     BRIEF_BYTES = 1 << 15, /* so little is moved sooner than Python's lock is handed over */
+    COLD_BYTES = 1 << 22,  /* any more has left the cache before it is used */
+    LINE_BYTES = 64,
 };
 
 /* Records on their way. An empty queue holds no memory, as most connections are idle. */
@@ -167,13 +169,33 @@ static int wants_records(Session *self, int result) {
     return !*self->failure;
 }
 
+#ifdef __SSE2__
+#include <emmintrin.h>
+/* A plain copy would first fetch each line that it replaces, and would empty the cache. */
+static int read_past_the_cache(SSL *ssl, void *into, size_t size, size_t *count) {
+    char record[RECORD_BYTES], *bytes = into;
+    if (!SSL_read_ex(ssl, record, least(size, sizeof record), count))
+        return 0;
+    size_t at = least(*count, -(uintptr_t)into % LINE_BYTES);
+    memcpy(bytes, record, at);
+    for (size_t end = *count - (*count - at) % LINE_BYTES; at < end; at += sizeof(__m128i))
+        _mm_stream_si128((__m128i *)(bytes + at), _mm_loadu_si128((__m128i *)(record + at)));
+    memcpy(bytes + at, record + at, *count - at);
+    return 1;
+}
+#else
+#define read_past_the_cache SSL_read_ex
+#define _mm_sfence()
+#endif
+
 /* The two loops. Each returns how many of the caller's bytes it has moved. */
 
 static size_t read_for(Session *self, char *into, size_t size, int for_ms, int *error) {
     long until_ms = now_ms() + for_ms;
     size_t done = 0, count;
     for (int has_filled = 0; done < size;) {
-        if (SSL_read_ex(self->ssl, into + done, size - done, &count)) {
+        if ((size > COLD_BYTES ? read_past_the_cache : SSL_read_ex)(self->ssl, into + done,
+                                                                    size - done, &count)) {
             done += count;
             continue;
         }
@@ -186,6 +208,7 @@ static size_t read_for(Session *self, char *into, size_t size, int for_ms, int *
         if (*error)
             break;
     }
+    _mm_sfence(); /* or another core could miss what went past the cache */
     return done;
 }
 
