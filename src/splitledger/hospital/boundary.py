@@ -108,6 +108,7 @@ Turn = Callable[[], Awaitable[None]]  # returns when a message may leave
 
 # Where the activations' early parts end. Each is made and recorded while the one before leaves.
 _PARTS, _LEAST_PART_BYTES = (1 / 8, 1 / 2), 1 << 20
+_CACHED_BYTES = 1 << 20  # so much is made at a time, and hashed while it is in the cache
 _THIN_TURN = 1.1  # times a download. The next step's backward pass may overlap what is left.
 
 _decode = msgspec.msgpack.Decoder(Outgoing).decode
@@ -143,10 +144,10 @@ class Parcel:
 class Unfinished:
     """A step's activations, which leave in parts while the later parts are being made."""
 
-    def __init__(self, data: memoryview, make: Making) -> None:
+    def __init__(self, data: memoryview, make: Making, to_the_end: bool = False) -> None:
         self.data, self._make, self._hasher = data, make, blake3()
         self.made = Parcel(b"", b"")
-        self.make_more()
+        self.make_more(to_the_end)
 
     @property
     def is_whole(self) -> bool:
@@ -159,8 +160,9 @@ class Unfinished:
         made_bytes = next(
             (end for end in ends if end >= done_bytes + _LEAST_PART_BYTES), size_bytes
         )
-        self._make(made_bytes)
-        self._hasher.update(self.data[done_bytes:made_bytes])
+        for start in range(done_bytes, made_bytes, _CACHED_BYTES):
+            self._make(end := min(made_bytes, start + _CACHED_BYTES))
+            self._hasher.update(self.data[start:end])
         self.made = Parcel(self.data[:made_bytes], self._hasher.digest(DIGEST_BYTES))
         return self.made
 
@@ -169,10 +171,8 @@ def begin_step(
     model: HospitalModel, state: bytes, batch: int, has_lanes: bool
 ) -> tuple[HospitalPass, Parcel | Unfinished]:
     """Like `begin_pass`, but it leaves what it can to be computed behind the wire."""
-    if not has_lanes:
-        return begin_pass(model, state, batch)
     own = model.begin(state, batch)
-    activations = Unfinished(*own.leaving())
+    activations = Unfinished(*own.leaving(), to_the_end=not has_lanes)
     return own, activations.made if activations.is_whole else activations
 
 
