@@ -160,7 +160,7 @@ class Admission:
         """
         budget, timetable, granted, is_done = self.budget, self._timetable, None, False
         size_bytes = budget.room_bytes
-        claim = Claim(channel.peer, size_bytes, channel.silent_s, lease_s, crossing_s, now_s())
+        claim = Claim(channel.peer, size_bytes, _silence_of(channel), lease_s, crossing_s, now_s())
         claim.is_far = not channel.is_local
         if not timetable.may_ask(channel.peer):
             raise DeclinedError("no-room")
@@ -252,6 +252,19 @@ class Admission:
                 return DeclinedError("not-ready")
             return SentAwayError() if claim.is_step else DeclinedError("no-room")
         return DeclinedError("lease-expired" if claim in self._deadlines else "hospital-silent")
+
+
+def _silence_of(channel: Channel) -> Callable[[], float]:
+    """Is exact from `reclaim_s` on, and spares each look a system call for each claim."""
+    heard_s = -math.inf
+
+    def silent_s() -> float:
+        nonlocal heard_s
+        if (took_s := (at_s := now_s()) - heard_s) >= timing().reclaim_s:
+            heard_s = at_s - (took_s := channel.silent_s())
+        return took_s
+
+    return silent_s
 
 
 def _free_buffers(error: BaseException | None) -> None:
