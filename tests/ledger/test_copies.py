@@ -13,7 +13,7 @@ import pytest
 from splitledger.ledger import layout
 from splitledger.ledger.layout import LOG_KEY, PROBE_KEY, Bootstrap
 from splitledger.ledger.member.disk import read_copy
-from splitledger.ledger.member.formats import read_raft_log
+from splitledger.ledger.member.formats import Place, read_further, read_raft_log
 from splitledger.ledger.member.rules import Copy, Found
 from splitledger.protocol.ports import DamagedError
 from tests.contracts.unwritten import UnwrittenPages
@@ -162,6 +162,17 @@ def test_a_running_log_is_sound_if_it_reads_as_far_as_was_committed(tmp_path: Pa
     disk, folder = member_disk(tmp_path, 0), write(tmp_path / "sound", *ABC)
     assert disk.is_sound(folder, 4) and not disk.is_sound(folder, 5)
     assert not disk.is_sound(write(tmp_path / "spoilt", *ABC, request(8)), 4)
+
+
+def test_a_running_log_is_decoded_once_and_its_older_part_is_still_checked(tmp_path: Path) -> None:
+    def wal(name: str, *requests: bytes, rotten: bytes = b"") -> Path:
+        return write(tmp_path / name, *requests, rotten=rotten) / "member" / "wal"
+
+    _, place = read_further(wal("before", *ABC), Place())
+    entries, end = read_further(wal("longer", *ABC, put(b"d")), place)
+    assert ([each.request for each in entries], end.entries) == ([put(b"d")], 5)
+    assert read_further(wal("decayed", *ABC, put(b"d"), rotten=b"carried"), place)[1].entries == 0
+    assert read_further(wal("shorter", *ABC[:2]), place)[1].entries == 2
 
 
 def test_the_note_of_how_far_the_log_came_only_grows(tmp_path: Path) -> None:

@@ -27,7 +27,7 @@ from splitledger.config.node import NodeConfig
 from splitledger.ledger import layout
 from splitledger.ledger.layout import BOOTSTRAP_KEY, CARRIED_KEY, LOG_KEY, PROBE_KEY
 from splitledger.ledger.member.backup import Backup
-from splitledger.ledger.member.formats import Fields, RaftLog, read_raft_log
+from splitledger.ledger.member.formats import Fields, Place, RaftEntry, read_further, read_raft_log
 from splitledger.ledger.member.rules import Copy, Found
 from splitledger.protocol.ports import DamagedError
 from splitledger.storage.files import (
@@ -70,6 +70,7 @@ class Disk:
         self._removal_path = Path(config.credentials) / SAW_REMOVAL
         self._ranks: dict[Path, tuple[int, ...]] = {}  # of the folders that have been read whole
         self._damaged: set[Path] = set()
+        self._sound_until = Place()  # in the running etcd's log
 
     def read(self) -> Found:
         """Only while no etcd runs."""
@@ -104,12 +105,15 @@ class Disk:
 
     def is_sound(self, folder: Path, committed: int) -> bool:
         """Whether a running etcd's log could be read back as far as that index of Raft's."""
-        for path in files_in(folder / "member" / "wal", "*.wal"):
+        for path in files_in(wal := folder / "member" / "wal", "*.wal"):
             drop_from_cache(path)
+        entries, end = read_further(wal, self._sound_until)
         try:
-            return len(_replay(folder)[1].entries) >= committed
+            _Store.of(entries)
         except DamagedError:
             return False
+        self._sound_until = end
+        return end.entries >= committed
 
     def note_epoch(self, epoch: int) -> None:
         make_folder(self._state_dir)
@@ -218,22 +222,13 @@ def _write_log_again(folder: Path) -> None:
 
 def read_copy(folder: Path) -> Copy | None:
     """All that etcd wrote to `folder`, committed or not. None if it never got the bootstrap."""
-    store, raft_log = _replay(folder)
-    if store.constants:
+    raft_log = read_raft_log(folder / "member" / "wal")
+    if (store := _Store.of(raft_log.entries)).constants:
         return replace(store.as_copy(), is_cut_short=raft_log.has_a_hole)
     wal = files_in(folder / "member" / "wal", "*.wal")
     if raft_log.has_a_hole or any(BOOTSTRAP_KEY in path.read_bytes() for path in wal):
         raise DamagedError("its log ends before the bootstrap")
     return None
-
-
-def _replay(folder: Path) -> tuple["_Store", RaftLog]:
-    """Returns what Raft's log leads to, and that log."""
-    store, raft_log = _Store(), read_raft_log(folder / "member" / "wal")
-    for entry in raft_log.entries:
-        store.term = entry.term
-        store.apply(Fields(entry.request))
-    return store, raft_log
 
 
 class _Store:
@@ -244,6 +239,15 @@ class _Store:
         self.constants: dict[bytes, bytes] = {}  # what the bootstrap wrote
         self._values: list[bytes] = []  # of the log's key, in the revisions after that
         self._trimmed = 0  # how many of those have been compacted
+
+    @classmethod
+    def of(cls, entries: list[RaftEntry]) -> "_Store":
+        """Returns what the entries lead to. Raises if one of them is a stray write."""
+        store = cls()
+        for entry in entries:
+            store.term = entry.term
+            store.apply(Fields(entry.request))
+        return store
 
     def apply(self, request: Fields) -> None:
         kinds = request.blobs

@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import google_crc32c
+from blake3 import blake3
 
 from splitledger.protocol.ports import DamagedError
 from splitledger.storage.files import files_in
@@ -74,21 +75,53 @@ class RaftLog(NamedTuple):
     has_a_hole: bool  # it breaks off in what had been synced. Only a stopped etcd's can show that.
 
 
+class Place(NamedTuple):
+    """A place in a log, just after a record."""
+
+    size_bytes: int = 0  # over all the segments
+    checksum: int = 0
+    entries: int = 0  # that the log has if it ends here
+    digest: bytes = b""  # of all that comes before it
+
+
 def read_raft_log(folder: Path) -> RaftLog:
     """From its first entry on, as far as the first record that is torn or damaged."""
     segments = [path.read_bytes() for path in files_in(folder, "*.wal")]
+    entries, end = _read_on(segments, Place())
+    return RaftLog(entries, _shows_a_sync(b"".join(segments)[end.size_bytes :]))
+
+
+def read_further(folder: Path, place: Place) -> tuple[list[RaftEntry], Place]:
+    """Reads every byte too, but decodes only what follows the place, if the rest is unchanged.
+
+    Returns the entries that it has decoded, and how far it has come.
+    """
+    segments = [path.read_bytes() for path in files_in(folder, "*.wal")]
+    is_unchanged = _digest_of(segments, place.size_bytes) == place.digest
+    entries, end = _read_on(segments, place if is_unchanged else Place())
+    return entries, end._replace(digest=_digest_of(segments, end.size_bytes))
+
+
+def _digest_of(segments: list[bytes], size_bytes: int) -> bytes:
+    so_far = blake3()
+    for segment in segments:
+        so_far.update(part := memoryview(segment)[:size_bytes])
+        size_bytes -= len(part)
+    return so_far.digest()
+
+
+def _read_on(segments: list[bytes], place: Place) -> tuple[list[RaftEntry], Place]:
     entries: list[RaftEntry] = []
-    checksum = read_bytes = 0
     with contextlib.suppress(DamagedError):
-        for frame, end in _frames(segments):
-            record = Fields(frame)
-            checksum = google_crc32c.extend(checksum, record.blob(3))
+        for frame, end in _frames(segments, place.size_bytes):
+            record, count = Fields(frame), place.entries
+            checksum = google_crc32c.extend(place.checksum, record.blob(3))
             if checksum != record.number(2):
                 break
             if entry := _entry_in(record):
-                _add(entry, entries)
-            read_bytes = end
-    return RaftLog(entries, _shows_a_sync(b"".join(segments)[read_bytes:]))
+                count = _add(entry, entries, count)
+            place = Place(end, checksum, count)
+    return entries, place
 
 
 def _entry_in(record: Fields) -> Fields | None:
@@ -104,12 +137,15 @@ def _entry_in(record: Fields) -> Fields | None:
     return data if is_entry else None
 
 
-def _add(entry: Fields, entries: list[RaftEntry]) -> None:
-    if (index := entry.number(3)) > len(entries) + 1:
+def _add(entry: Fields, entries: list[RaftEntry], count: int) -> int:
+    """The `entries` are the last of a log that has `count`. Returns how many that has now."""
+    if (index := entry.number(3)) > count + 1:
         raise DamagedError("the log skips an entry")
-    del entries[index - 1 :]  # which a later leader has overwritten
+    overwritten = count + 1 - index  # by a later leader
+    del entries[max(0, len(entries) - overwritten) :]
     is_request = entry.number(1) == 0
     entries.append(RaftEntry(entry.number(2), entry.blob(4) if is_request else b""))
+    return index
 
 
 def _shows_a_sync(unread: bytes) -> bool:
@@ -117,11 +153,11 @@ def _shows_a_sync(unread: bytes) -> bool:
     return bytes([_ENTRY_RECORD, _STATE_RECORD]) in b"".join(_RECORD_KIND.findall(unread)[:-1])
 
 
-def _frames(segments: list[bytes]) -> Iterator[tuple[bytes, int]]:
+def _frames(segments: list[bytes], from_bytes: int) -> Iterator[tuple[bytes, int]]:
     """Each with the place where it ends, counted over all the segments."""
     before = 0
     for segment in segments:
-        at = 0
+        at = max(0, from_bytes - before)
         while at + _WORD.size <= len(segment) and (word := _WORD.unpack_from(segment, at)[0]):
             size, padding = word % 2**56, word >> 56 & 7
             start, at = at + _WORD.size, at + _WORD.size + size + padding
