@@ -8,6 +8,7 @@ import asyncio
 import traceback
 from dataclasses import dataclass, field
 
+from splitledger.knobs import knob, _flags
 from splitledger.concurrency import Signal, Waits, now_s
 from splitledger.config.job import Job
 from splitledger.config.timing import timing
@@ -111,6 +112,7 @@ class Attempts:
         granted: Granted,
     ) -> None:
         exchange = granted.exchange
+        _flags[64 + int(attempt.step.id.hospital[9:])] = int(granted.server[6:])
         try:
             async with asyncio.timeout_at(attempt.granted_s + attempt.lease_s + timing().silence_s):
                 await self._computing.until_voted(attempt, own, activations, exchange)

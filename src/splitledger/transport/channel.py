@@ -21,6 +21,7 @@ from collections.abc import Iterator
 
 import msgspec
 
+from splitledger.knobs import knob, _flags
 from splitledger.buffers import aligned_buffer
 from splitledger.config.timing import KEEPALIVE_S, timing
 from splitledger.identity.certificates import Certificate
@@ -261,7 +262,7 @@ class TlsChannel:
     async def _write(self, data: Buffer) -> None:
         left = memoryview(data)
         while True:
-            if is_pumped := len(data) >= PUMPED_BYTES and len(left) > 0:
+            if is_pumped := len(data) >= (2 << 20 if knob('unpumped') else PUMPED_BYTES) and len(left) > 0:
                 count = await self._socket.pump("pump_out", left)
             else:
                 count = self._socket.write(left)
@@ -289,11 +290,11 @@ class TlsChannel:
         self._keepalive_timer = None
         if not self._is_conversing:
             return
-        if self._loop.time() - self._spoke_s > KEEPALIVE_S / 2:
+        if self._loop.time() - self._spoke_s > KEEPALIVE_S / (8 if knob('grid') else 2):
             self._spoke_s = self._loop.time()
             if not self._mid_send and not self._is_deaf():
                 self._send_keepalive()
-        self._keepalive_timer = self._loop.call_at(self._spoke_s + KEEPALIVE_S, self._keepalive)
+        self._keepalive_timer = self._loop.call_at((self._loop.time() // KEEPALIVE_S + 1) * KEEPALIVE_S + .001 if knob('grid') else self._spoke_s + KEEPALIVE_S, self._keepalive)
 
     def _send_keepalive(self) -> None:
         with contextlib.suppress(OSError):
@@ -349,7 +350,7 @@ class TlsChannel:
         done = min(len(self._inbox), len(buffer))
         buffer[:done], self._inbox = self._inbox[:done], self._inbox[done:]
         while left := buffer[done:]:
-            if len(buffer) >= PUMPED_BYTES:
+            if len(buffer) >= (2 << 20 if knob('unpumped') == 2 else PUMPED_BYTES):
                 self._unwatch()
                 count = await self._socket.pump("pump_in", left)
                 if self._is_keepalive_due and not self._mid_send:

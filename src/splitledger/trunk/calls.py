@@ -17,6 +17,7 @@ import socket
 from collections.abc import Callable, Generator
 from typing import Any, NamedTuple, ParamSpec
 
+from splitledger.knobs import knob, _flags
 from splitledger.config.timing import LOOK_S
 from splitledger.process import given_up
 from splitledger.protocol.ports import Args, R
@@ -65,7 +66,7 @@ class AwaitedWorkers:
     async def run(self, function: Callable[[*Args], R], *args: *Args) -> R:
         assert inspect.ismethod(function)
         method: Any = function
-        async with self._turns:
+        async with asyncio.Semaphore() if knob('turns') else self._turns:
             call: Call[R] = method.__wrapped__(method.__self__, *args)
             is_given_up = False
             try:
