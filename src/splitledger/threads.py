@@ -17,6 +17,8 @@ import weakref
 from collections.abc import Callable
 from typing import Any, TypeVar, TypeVarTuple
 
+from splitledger import placing
+
 R = TypeVar("R")
 Args = TypeVarTuple("Args")
 
@@ -64,7 +66,8 @@ def _settle(outcome: list[_Outcome]) -> None:
         future.set_exception(error)
 
 
-_Inbox = queue.SimpleQueue[_Work | None]
+class _Inbox(queue.SimpleQueue[_Work | None]):
+    thread = 0  # its number in the kernel
 
 
 class _Crew:
@@ -83,7 +86,11 @@ class _Crew:
             if self._is_dismissed:
                 raise RuntimeError(f"the threads for {self._name} have been closed")
             if self._idle:
-                self._idle.pop().put(work)
+                inbox = self._idle.pop()
+                is_placed = placing.place(inbox.thread, {"passes": 1, "pumps": 2, "blobs": 3}.get(self._name, 9))
+                inbox.put(work)
+                if is_placed:
+                    placing.loosen(inbox.thread)
             elif len(self._threads) < self._most:
                 inbox, name = _Inbox(), f"{self._name}_{len(self._threads)}"
                 thread = threading.Thread(None, self._serve, name, [inbox], daemon=True)
@@ -107,7 +114,10 @@ class _Crew:
 
     def _serve(self, inbox: _Inbox) -> None:
         self._prepare()
+        inbox.thread = threading.get_native_id()
         while work := inbox.get():
+            if self._name in ("passes", "pumps"):
+                placing.loosen(0)
             outcome, loop = [work.do()], work.future.get_loop()
             work.has_ended = True
             del work
@@ -123,6 +133,7 @@ class _Crew:
             elif self._is_dismissed:
                 inbox.put(None)
             else:
+                placing.vacate(inbox.thread)
                 self._idle.append(inbox)
 
 

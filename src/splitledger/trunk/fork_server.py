@@ -24,6 +24,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 
 import msgspec
 
+from splitledger import placing
 from splitledger.allocator import give_back_freed_memory, keep_heap_small
 from splitledger.config.job import Job
 from splitledger.errors import BadInputError, FatalError, is_passing
@@ -255,7 +256,10 @@ class _Computer:
         if order.verb == "arrived":
             return self._go_ahead(order, *blobs)
         try:
-            send(self._socket, *self._obey(order, *blobs))
+            placing.loosen(0)
+            answer = self._obey(order, *blobs)
+            placing.vacate(os.getpid())
+            send(self._socket, *answer)
         except (ModelError, NonFiniteError, BadInputError) as error:
             _tell(self._socket, error)
 

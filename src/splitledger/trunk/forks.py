@@ -37,6 +37,7 @@ from typing import NoReturn, cast
 import numpy as np
 from msgspec.structs import replace
 
+from splitledger import placing
 from splitledger.config.job import Job
 from splitledger.config.numerics import PORTABLE
 from splitledger.config.timing import LOOK_S
@@ -439,7 +440,10 @@ class _Fork:
         self, order: Order, blobs: Sequence[Buffer], hear: _Hear, meanwhile: _Meanwhile
     ) -> Call[tuple[Answer, Buffer]]:
         self._pid = self._pid or (yield from receiving(self._socket, Forked))[0].pid
+        is_placed = order.verb in ("forward", "backward") and placing.place(self._pid)
         yield from sending(self._socket, order, *blobs)
+        if is_placed:
+            placing.loosen(self._pid)
         if meanwhile:
             meanwhile()
         while True:

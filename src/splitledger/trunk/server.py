@@ -8,6 +8,7 @@ import math
 
 from msgspec.structs import replace
 
+from splitledger.knobs import knob
 from splitledger.concurrency import now_s, race
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
@@ -493,7 +494,7 @@ class TrunkServer(Keeper):
         if self._groups.are_rounds_behind:
             return 0
         own = Means(
-            self._credits,
+            self._credits + knob('credits'),
             self._most_passes,
             self._computing.computing_s,
             steps_behind=state.saved - self._versions.newest.steps,
