@@ -10,8 +10,7 @@ from splitledger.knobs import NAMES
 
 hospitals, servers, seconds, pairs = map(int, sys.argv[1:5])
 BASE = dict(credits=0, place=0, near=0, hint=0, spare=0, cores=0)
-MIXES = [{}, dict(credits=1), dict(place=1), dict(place=2), dict(place=3), dict(place=2, near=1), dict(place=2, hint=1), dict(place=2, hint=2), dict(place=2, cores=32, spare=1),
-         dict(place=2, cores=32), dict(place=2, credits=1)]
+MIXES = [{}, dict(place=2), dict(place=2, near=1), dict(place=2, hint=1)]
 CORES, libc, applied = sorted(os.sched_getaffinity(0)), ctypes.CDLL(None), {}
 
 def cores_of(role, index, how):
