@@ -13,7 +13,7 @@ from splitledger.errors import BadInputError, is_passing
 from splitledger.ledger import layout
 from splitledger.ledger.client import EtcdLedger
 from splitledger.ledger.gateway import Gateway, MemberError
-from splitledger.ledger.member.disk import read_copy
+from splitledger.ledger.member.copies import read_copy
 from splitledger.ledger.member.etcd import find_etcd
 from splitledger.protocol.ports import (
     DamagedError,

@@ -12,8 +12,8 @@ import pytest
 
 from splitledger.ledger import layout
 from splitledger.ledger.layout import LOG_KEY, PROBE_KEY, Bootstrap
-from splitledger.ledger.member.disk import read_copy
-from splitledger.ledger.member.formats import Place, read_further, read_raft_log
+from splitledger.ledger.member.copies import read_copy
+from splitledger.ledger.member.formats import read_raft_log
 from splitledger.ledger.member.rules import Copy, Found
 from splitledger.protocol.ports import DamagedError
 from tests.contracts.unwritten import UnwrittenPages
@@ -168,11 +168,11 @@ def test_a_running_log_is_decoded_once_and_its_older_part_is_still_checked(tmp_p
     def wal(name: str, *requests: bytes, rotten: bytes = b"") -> Path:
         return write(tmp_path / name, *requests, rotten=rotten) / "member" / "wal"
 
-    _, place = read_further(wal("before", *ABC), Place())
-    entries, end = read_further(wal("longer", *ABC, put(b"d")), place)
+    place = read_raft_log(wal("before", *ABC)).end
+    entries, end, _ = read_raft_log(wal("longer", *ABC, put(b"d")), place)
     assert ([each.request for each in entries], end.entries) == ([put(b"d")], 5)
-    assert read_further(wal("decayed", *ABC, put(b"d"), rotten=b"carried"), place)[1].entries == 0
-    assert read_further(wal("shorter", *ABC[:2]), place)[1].entries == 2
+    assert read_raft_log(wal("decayed", *ABC, put(b"d"), rotten=b"carried"), place).end.entries == 0
+    assert read_raft_log(wal("shorter", *ABC[:2]), place).end.entries == 2
 
 
 def test_the_note_of_how_far_the_log_came_only_grows(tmp_path: Path) -> None:

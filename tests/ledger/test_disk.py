@@ -6,7 +6,8 @@ import struct
 from pathlib import Path
 from unittest import mock
 
-from splitledger.ledger.member.disk import Disk, read_copy
+from splitledger.ledger.member.copies import read_copy
+from splitledger.ledger.member.disk import Disk
 from splitledger.ledger.member.formats import RaftEntry, read_raft_log
 from splitledger.protocol.generations import AWAITED_RECOVERY_WITHOUT
 from tests.ledger.rig import MEMBERS, A, B, C, D, idle_rig, running_rig, until, waited

@@ -55,6 +55,9 @@ SCOPES = {
     "ledger/client.py": Scope(
         ["tests/ledger/test_following.py", "tests/contracts/test_ledger.py"], only=("follow",)
     ),
+    "ledger/member/copies.py": Scope(
+        [f"tests/ledger/test_{it}.py" for it in ("copies", "checkpoints")]
+    ),
     "ledger/member/disk.py": Scope([f"tests/ledger/test_{it}.py" for it in ("copies", "rules")]),
     "ledger/member/member_ids.py": Scope(["tests/ledger/test_member_ids.py", SEEDS]),
     "ledger/member/rules.py": Scope(["tests/ledger/test_rules.py", SEEDS]),

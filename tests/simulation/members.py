@@ -162,7 +162,7 @@ def members_in(world: World) -> Iterator[None]:
             "make_folder": _Path.make_folder,
             "read_copy": _Path.read_copy,
             # No disk rots here while its etcd runs.
-            "read_further": lambda _, place: ([], place._replace(entries=1 << 60)),
+            "check_log": lambda _: 1 << 60,
             "read_line": lambda path: path.files.get(path.name),
             "write_durably": _Path.write,
             "with_checksum": bytes,

@@ -7,6 +7,7 @@ member_ids.py         how a member changes its member ID while every commit stil
 recovery_endpoint.py  how waiting members talk to each other
 slow_leader.py        how a follower takes the lead over from a slow machine
 disk.py               what earlier etcds have left on this disk
-formats.py            the format of etcd's write-ahead log, which disk.py reads
+copies.py             the copy of the log that one of them has left
+formats.py            the format of etcd's write-ahead log, which copies.py reads
 etcd.py               finding, configuring and starting the etcd program
 """

@@ -21,17 +21,12 @@ import tempfile
 import time
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from splitledger.config.node import NodeConfig
-from splitledger.ledger import layout
-from splitledger.ledger.layout import BOOTSTRAP_KEY, CARRIED_KEY, LOG_KEY, PROBE_KEY
 from splitledger.ledger.member.backup import Backup
-from splitledger.ledger.member.formats import Fields, Place, RaftEntry, read_further, read_raft_log
+from splitledger.ledger.member.copies import check_log, read_copy
 from splitledger.ledger.member.rules import Copy, Found
 from splitledger.protocol.ports import DamagedError
 from splitledger.storage.files import (
-    drop_from_cache,
     files_in,
     make_folder,
     read_line,
@@ -45,15 +40,6 @@ log = logging.getLogger(__name__)
 
 SAW_REMOVAL = "one-ledger"  # a note with the credentials: see `Found.saw_removal`
 
-# Field numbers in etcd's protocol buffers.
-_PUT, _DELETE, _TRANSACTION, _COMPACTION, _ALARM, _HEADER = 4, 5, 6, 7, 10, 100  # of a request
-_NEVER_OURS = (8, 9, 1000)  # likewise: a lease granted or revoked, and authentication
-_ON_SUCCESS = 2  # of `TxnRequest`
-_OPERATION_PUT = 2  # of `RequestOp`
-_PUT_KEY, _PUT_VALUE = 1, 2  # of `PutRequest`
-_DELETE_KEY, _DELETE_END = 1, 2  # of `DeleteRangeRequest`
-_COMPACTED_TO = 1  # of `CompactionRequest`
-_ALARM_ACTION, _RAISE = 1, 1  # of `AlarmRequest`, and the one value of it that does harm
 _ETCD_BYTES = 192 << 20  # a new etcd sets two segments of 64 MB aside for its log, and more
 
 
@@ -70,7 +56,6 @@ class Disk:
         self._removal_path = Path(config.credentials) / SAW_REMOVAL
         self._ranks: dict[Path, tuple[int, ...]] = {}  # of the folders that have been read whole
         self._damaged: set[Path] = set()
-        self._sound_until = Place()  # in the running etcd's log
 
     def read(self) -> Found:
         """Only while no etcd runs."""
@@ -105,15 +90,10 @@ class Disk:
 
     def is_sound(self, folder: Path, committed: int) -> bool:
         """Whether a running etcd's log could be read back as far as that index of Raft's."""
-        for path in files_in(wal := folder / "member" / "wal", "*.wal"):
-            drop_from_cache(path)
-        entries, end = read_further(wal, self._sound_until)
         try:
-            _Store.of(entries)
+            return check_log(folder) >= committed
         except DamagedError:
             return False
-        self._sound_until = end
-        return end.entries >= committed
 
     def note_epoch(self, epoch: int) -> None:
         make_folder(self._state_dir)
@@ -218,74 +198,3 @@ def _give_unused_room_back(folder: Path) -> None:
 def _write_log_again(folder: Path) -> None:
     for path in files_in(folder / "member" / "wal", "*.wal"):
         write_again(path)
-
-
-def read_copy(folder: Path) -> Copy | None:
-    """All that etcd wrote to `folder`, committed or not. None if it never got the bootstrap."""
-    raft_log = read_raft_log(folder / "member" / "wal")
-    if (store := _Store.of(raft_log.entries)).constants:
-        return replace(store.as_copy(), is_cut_short=raft_log.has_a_hole)
-    wal = files_in(folder / "member" / "wal", "*.wal")
-    if raft_log.has_a_hole or any(BOOTSTRAP_KEY in path.read_bytes() for path in wal):
-        raise DamagedError("its log ends before the bootstrap")
-    return None
-
-
-class _Store:
-    """The part of etcd's state machine that layout.py uses."""
-
-    def __init__(self) -> None:
-        self.term = 0  # Raft's, of the last entry
-        self.constants: dict[bytes, bytes] = {}  # what the bootstrap wrote
-        self._values: list[bytes] = []  # of the log's key, in the revisions after that
-        self._trimmed = 0  # how many of those have been compacted
-
-    @classmethod
-    def of(cls, entries: list[RaftEntry]) -> "_Store":
-        """Returns what the entries lead to. Raises if one of them is a stray write."""
-        store = cls()
-        for entry in entries:
-            store.term = entry.term
-            store.apply(Fields(entry.request))
-        return store
-
-    def apply(self, request: Fields) -> None:
-        kinds = request.blobs
-        if _HEADER not in kinds:
-            return  # etcd's own housekeeping, in an older format
-        if _PUT in kinds:
-            put = Fields(request.blob(_PUT))
-            _require_ours(put.blob(_PUT_KEY) == LOG_KEY)
-            if self.constants:
-                self._values.append(put.blob(_PUT_VALUE))
-        elif _DELETE in kinds:
-            deletion = Fields(request.blob(_DELETE))
-            _require_ours(
-                (deletion.blob(_DELETE_KEY), deletion.blob(_DELETE_END)) == (PROBE_KEY, b"")
-            )
-        elif _TRANSACTION in kinds:
-            operations = Fields(request.blob(_TRANSACTION)).blobs.get(_ON_SUCCESS, [])
-            puts = (Fields(Fields(operation).blob(_OPERATION_PUT)) for operation in operations)
-            values = {each.blob(_PUT_KEY): each.blob(_PUT_VALUE) for each in puts}
-            _require_ours(BOOTSTRAP_KEY in values)
-            self.constants = self.constants or values
-        elif _COMPACTION in kinds:
-            revision = Fields(request.blob(_COMPACTION)).number(_COMPACTED_TO)
-            if (gone := revision - layout.BOOTSTRAP_REVISION - 1) < len(self._values):
-                self._trimmed = max(self._trimmed, gone)
-        else:
-            is_alarm = Fields(request.blob(_ALARM)).number(_ALARM_ACTION) == _RAISE
-            _require_ours(not is_alarm and kinds.keys().isdisjoint(_NEVER_OURS))
-
-    def as_copy(self) -> Copy:
-        bootstrap = layout.read_bootstrap(self.constants[BOOTSTRAP_KEY])
-        entries = list(map(layout.strip_checksum, self._values[self._trimmed :]))
-        if self._trimmed:
-            return Copy(bootstrap.epoch, self.term, bootstrap.position + self._trimmed, entries)
-        carried = layout.read_carried(self.constants.get(CARRIED_KEY, b""))
-        return Copy(bootstrap.epoch, self.term, bootstrap.trimmed, carried + entries)
-
-
-def _require_ours(is_ours: bool) -> None:
-    if not is_ours:
-        raise DamagedError("it contains a write that no trunk server would make")

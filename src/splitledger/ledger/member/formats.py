@@ -70,57 +70,57 @@ class RaftEntry(NamedTuple):
     request: bytes  # empty for an election or a change of membership
 
 
-class RaftLog(NamedTuple):
-    entries: list[RaftEntry]
-    has_a_hole: bool  # it breaks off in what had been synced. Only a stopped etcd's can show that.
-
-
 class Place(NamedTuple):
-    """A place in a log, just after a record."""
+    """A place in a log, just after a record. It holds all that the decoding carries past it."""
 
-    size_bytes: int = 0  # over all the segments
+    segment: int = 0
+    offset_bytes: int = 0
     checksum: int = 0
     entries: int = 0  # that the log has if it ends here
     digest: bytes = b""  # of all that comes before it
 
 
-def read_raft_log(folder: Path) -> RaftLog:
-    """From its first entry on, as far as the first record that is torn or damaged."""
-    segments = [path.read_bytes() for path in files_in(folder, "*.wal")]
-    entries, end = _read_on(segments, Place())
-    return RaftLog(entries, _shows_a_sync(b"".join(segments)[end.size_bytes :]))
+class RaftLog(NamedTuple):
+    entries: list[RaftEntry]  # the last of `end.entries`
+    end: Place
+    has_a_hole: bool  # it breaks off in what had been synced. Only a stopped etcd's can show that.
 
 
-def read_further(folder: Path, place: Place) -> tuple[list[RaftEntry], Place]:
-    """Reads every byte too, but decodes only what follows the place, if the rest is unchanged.
+def read_raft_log(folder: Path, known: Place | None = None) -> RaftLog:
+    """Reads every byte, and decodes as far as the first record that is torn or damaged.
 
-    Returns the entries that it has decoded, and how far it has come.
+    The entries up to the `known` place are left out, unless a byte before that place has changed
+    or a later leader has overwritten one of them.
     """
     segments = [path.read_bytes() for path in files_in(folder, "*.wal")]
-    is_unchanged = _digest_of(segments, place.size_bytes) == place.digest
-    entries, end = _read_on(segments, place if is_unchanged else Place())
-    return entries, end._replace(digest=_digest_of(segments, end.size_bytes))
+    start = known if known and known.digest == _digest_before(known, segments) else Place()
+    entries, end = _read_on(segments, start)
+    if start.entries + len(entries) != end.entries:
+        entries, end = _read_on(segments, Place())
+    end = end._replace(digest=_digest_before(end, segments))
+    return RaftLog(entries, end, _shows_a_sync_after(end, segments))
 
 
-def _digest_of(segments: list[bytes], size_bytes: int) -> bytes:
+def _digest_before(place: Place, segments: list[bytes]) -> bytes:
+    """It covers where each segment ends too, as the same bytes decode otherwise if that moves."""
     so_far = blake3()
-    for segment in segments:
-        so_far.update(part := memoryview(segment)[:size_bytes])
-        size_bytes -= len(part)
+    for number, segment in enumerate(segments[: place.segment + 1]):
+        part = memoryview(segment)[: place.offset_bytes if number == place.segment else None]
+        so_far.update(_WORD.pack(len(part))).update(part)
     return so_far.digest()
 
 
 def _read_on(segments: list[bytes], place: Place) -> tuple[list[RaftEntry], Place]:
     entries: list[RaftEntry] = []
     with contextlib.suppress(DamagedError):
-        for frame, end in _frames(segments, place.size_bytes):
+        for frame, segment, end_bytes in _frames_after(place, segments):
             record, count = Fields(frame), place.entries
             checksum = google_crc32c.extend(place.checksum, record.blob(3))
             if checksum != record.number(2):
                 break
             if entry := _entry_in(record):
                 count = _add(entry, entries, count)
-            place = Place(end, checksum, count)
+            place = Place(segment, end_bytes, checksum, count)
     return entries, place
 
 
@@ -148,18 +148,26 @@ def _add(entry: Fields, entries: list[RaftEntry], count: int) -> int:
     return index
 
 
-def _shows_a_sync(unread: bytes) -> bool:
+def _shows_a_sync_after(place: Place, segments: list[bytes]) -> bool:
     """etcd writes entries, then Raft's state, and syncs those before it writes anything more."""
-    return bytes([_ENTRY_RECORD, _STATE_RECORD]) in b"".join(_RECORD_KIND.findall(unread)[:-1])
+    parts = [memoryview(segment)[at:] for _, segment, at in _segments_after(place, segments)]
+    if parts:  # up to 64 MB of zeros follow the last byte that can end a match
+        zeros_bytes = len(segments[-1]) - 1 - segments[-1].rfind(b"\x10")
+        parts[-1] = parts[-1][: max(0, len(parts[-1]) - zeros_bytes)]
+    kinds = _RECORD_KIND.findall(b"".join(parts))
+    return bytes([_ENTRY_RECORD, _STATE_RECORD]) in b"".join(kinds[:-1])
 
 
-def _frames(segments: list[bytes], from_bytes: int) -> Iterator[tuple[bytes, int]]:
-    """Each with the place where it ends, counted over all the segments."""
-    before = 0
-    for segment in segments:
-        at = max(0, from_bytes - before)
+def _frames_after(place: Place, segments: list[bytes]) -> Iterator[tuple[bytes, int, int]]:
+    """Each with the number of its segment, and the offset at which it ends there."""
+    for number, segment, at in _segments_after(place, segments):
         while at + _WORD.size <= len(segment) and (word := _WORD.unpack_from(segment, at)[0]):
             size, padding = word % 2**56, word >> 56 & 7
             start, at = at + _WORD.size, at + _WORD.size + size + padding
-            yield segment[start : start + size], before + at
-        before += len(segment)
+            yield segment[start : start + size], number, at
+
+
+def _segments_after(place: Place, segments: list[bytes]) -> Iterator[tuple[int, bytes, int]]:
+    """Each with its number, and the offset from which it is unread."""
+    for number, segment in enumerate(segments[place.segment :], place.segment):
+        yield number, segment, place.offset_bytes if number == place.segment else 0
