@@ -33,3 +33,14 @@ def test_one_that_is_cut_from_such_a_ledger_is_still_replaced(monkeypatch) -> No
         cut(alliance, between(["trunk-0"], [*MEMBERS]))
         speed(alliance, 15)
         assert speed(alliance, 15)
+
+
+@pytest.mark.parametrize("stall_s", [1.4, 1.6, 2.3, 7.5])
+def test_the_coordinator_stays_when_the_ledger_has_stood_still(stall_s: float) -> None:
+    """As in a renewal. A server whose next commit was quick once blamed the coordinator."""
+    with training("abca") as alliance:
+        alliance.log.outages += 1
+        speed(alliance, stall_s)
+        alliance.log.outages -= 1
+        assert speed(alliance, 3)
+        assert not alliance.world.seen["coordinator elected"]

@@ -11,6 +11,7 @@ stronger group elects another.
 
 A coordinator whose commits are late asks to be replaced, but it cannot tell whose fault that is. If
 the ledger is slow for the candidate too, the coordinator is given the time of a few such commits.
+If the ledger has just stood still, the coordinator is given the time to notice that it works again.
 """
 
 import asyncio
@@ -21,7 +22,7 @@ from asyncio import FIRST_COMPLETED
 from collections.abc import Collection
 from dataclasses import dataclass
 
-from splitledger.config.timing import ANSWER_S, CANDIDATES_APART_S, LOOK_S, RETRY_S, timing
+from splitledger.config.timing import ANSWER_S, CANDIDATES_APART_S, GRACE_S, LOOK_S, RETRY_S, timing
 from splitledger.protocol.entries import Elect
 from splitledger.protocol.machines import FEWEST_ZONES
 from splitledger.protocol.messages import PreVote, PreVoted
@@ -113,6 +114,8 @@ class Election:
             for _ in range(_SLOW_COMMITS):
                 asked_s = now_s()
                 if await self._reader.propose(None) and now_s() - asked_s < LOOK_S:
+                    if (left_s := self._reader.stall_ended_s + GRACE_S - now_s()) > 0:
+                        await asyncio.sleep(left_s)
                     return
                 await asyncio.sleep(LOOK_S)  # for a heartbeat to tell of the coordinator's commit
 

@@ -100,6 +100,7 @@ class LogReader:
     def __post_init__(self) -> None:
         self._state = self._archive.state
         self._heard_s = -math.inf  # from the ledger
+        self.stall_ended_s = -math.inf  # the ledger's last that could make a coordinator unfit
         self._caught_up = False
         self.has_closed_log = False  # as much of it as can be had
         self._closed_at = 0  # the position, if the job is closed and has finished
@@ -311,6 +312,8 @@ class LogReader:
             try:
                 after = self._state.position
                 async for entries in self._ledger.follow(after):
+                    if now_s() - self._heard_s >= timing().failover_s:
+                        self.stall_ended_s = now_s()
                     self._heard_s, self._spoilt = now_s(), ""
                     if (end := first_for_a_later_release(entries)) is not None:
                         await self._take(entries[self._state.position - after : end])
