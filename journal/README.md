@@ -35,6 +35,7 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [Sealed leases](sealed-leases.md) | a step counts once its `Save` was seen committed in time | a time in the `Save`; the hospital confirming |
 | [Committed is final](finality.md) | four members, a commit on three, and a bootstrap from three disks | three members and ten guards; an empty fifth seat; five members |
 | [etcd's database](etcds-database.md) | never copy or read it, and renew the cluster instead | four checks of it |
+| [The pause of a renewal](renewal-pause.md) | a checkpoint of the decoded log, which a digest ties to the log's bytes | keeping it in memory; a decoder in C |
 | [Upkeep](upkeep.md) | every node keeps every job, under either command | refusing `drain` and `recover` beside `start` |
 | [Recovery](recovery.md) | one command, which ends a generation and signs the next | healing by itself |
 | [A log is known by its content](histories.md) | comparing two logs entry by entry | a hash in the queue; the majority; the longer log |
