@@ -19,6 +19,7 @@ import math
 import os
 import resource
 import secrets
+import signal
 import subprocess
 import sys
 import time
@@ -31,6 +32,7 @@ import psutil
 
 from splitledger.config.folder import RunFolder
 from splitledger.console.report.figures import write_report
+from splitledger.jobs.children import _is_in, group_of
 
 SPLITLEDGER = [sys.executable, "-m", "splitledger"]
 
@@ -77,6 +79,22 @@ def wait_until(condition: Callable[[], object], within_s: float = 300) -> None:
     while not condition():
         assert time.monotonic() < deadline_s, "it never happened"
         time.sleep(0.05)
+
+
+def signal_group(leader: int, number: signal.Signals) -> None:
+    """Returns once a SIGSTOP or a SIGKILL has reached every thread of every process of the group.
+
+    `os.killpg` returns before that. A SIGSTOP waits for one thread to get a core, and the others
+    work on meanwhile. A killed leader can be reaped while its children still hold ports and locks.
+    """
+    states = {signal.SIGSTOP: "TtZX", signal.SIGKILL: "ZX"}.get(number)  # of proc(5)
+    deadline_s = time.monotonic() + 300
+    with contextlib.suppress(ProcessLookupError):
+        os.killpg(leader, number)
+        while states and not all(_is_in(states, pid) for pid in group_of(leader)):
+            assert time.monotonic() < deadline_s, f"{number.name} never took effect"
+            time.sleep(0.002)
+            os.killpg(leader, number)
 
 
 @contextlib.contextmanager

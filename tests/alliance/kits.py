@@ -7,7 +7,6 @@ import contextlib
 import dataclasses
 import datetime
 import json
-import os
 import shutil
 import signal
 import socket
@@ -26,7 +25,7 @@ from splitledger.config.node import NodeConfig, role_of, split_address
 from splitledger.config.policy import Policy
 from splitledger.identity.credentials import Credentials
 from splitledger.node.process import dying_with_us
-from tests.clusters import SPLITLEDGER, own_subnet, splitledger, wait_until, write_job
+from tests.clusters import SPLITLEDGER, own_subnet, signal_group, splitledger, wait_until, write_job
 
 
 @contextlib.contextmanager
@@ -223,5 +222,5 @@ def _elsewhere(host: str, turn: int) -> str:
 
 def _kill(process: subprocess.Popen[bytes]) -> None:
     if process.poll() is None:
-        os.killpg(process.pid, signal.SIGKILL)
+        signal_group(process.pid, signal.SIGKILL)
         process.wait()

@@ -1,7 +1,6 @@
 """A kit's checks say what they could not check, and exit with neither 0 nor 1 for that."""
 
 import json
-import os
 import shutil
 import signal
 import threading
@@ -15,7 +14,7 @@ from splitledger.audit.replay.command import replay
 from splitledger.audit.sources.servers import TrunkServers
 from splitledger.config.folder import RunFolder
 from tests.alliance.kits import Kits
-from tests.clusters import consent_to_pruning, splitledger, wait_until
+from tests.clusters import consent_to_pruning, signal_group, splitledger, wait_until
 
 SITE, OTHER = "hospital-0", "hospital-1"
 LIGHT = ("trunk_servers = 2", "batch_size = 2", "[training]", "round_steps = 1")
@@ -142,7 +141,7 @@ def test_a_hospitals_replay_says_that_it_waits_for_the_servers(kits: Kits, monke
 
     def signal_the_servers(number: signal.Signals) -> None:
         for name in kits.job.servers:
-            os.killpg(kits.processes[name].pid, number)
+            signal_group(kits.processes[name].pid, number)
 
     def wake_them_once_it_has_spoken() -> None:
         try:

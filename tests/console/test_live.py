@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import os
 import re
 import signal
 import ssl
@@ -21,7 +20,7 @@ from tensorboard.backend.event_processing.event_accumulator import EventAccumula
 from splitledger.config.folder import RunFolder
 from splitledger.protocol.models import Scores
 from tests.alliance.kits import Kits
-from tests.clusters import SPLITLEDGER, Run, event, splitledger, wait_until, write_job
+from tests.clusters import SPLITLEDGER, Run, event, signal_group, splitledger, wait_until, write_job
 from tests.faults.strikes import Strikes
 from tests.repository import EXAMPLES, ROOT
 
@@ -83,7 +82,7 @@ def test_an_operator_watches_nodes_fail(page: Page, tmp_path: Path) -> None:
             strikes.arm("hospital.uploaded")  # it stops under a lease, so that a step is refused
             wait_until(lambda: strikes.struck("hospital.uploaded"))
             kits.processes["trunk-0"].kill()
-            os.killpg(kits.processes["ledger-1"].pid, signal.SIGKILL)
+            signal_group(kits.processes["ledger-1"].pid, signal.SIGKILL)
             expect(verdict).to_contain_text("trunk-0 is not answering")
             expect(verdict).to_contain_text("ledger-1 is not voting")
             expect(verdict).to_contain_text("hospital-1 is out of touch")

@@ -1,13 +1,12 @@
 """What the page, `status` and the alerts say while nodes of a real alliance are down."""
 
-import os
 import re
 import signal
 from pathlib import Path
 
 from playwright.sync_api import Page, expect
 
-from tests.clusters import splitledger, wait_until
+from tests.clusters import signal_group, splitledger, wait_until
 from tests.console.prometheus import alerting
 from tests.console.test_live import serving
 from tests.installation.served import OWN_NETWORK, Served
@@ -62,12 +61,12 @@ def test_those_that_are_down_are_named_and_no_others(page: Page, tmp_path: Path)
         until_green("All is well")
         for nodes, alerts in (MEMBERS, OF_MEMBERS), (SERVERS, OF_SERVERS):
             for name in nodes:
-                os.killpg(kits.processes[name].pid, signal.SIGSTOP)
+                signal_group(kits.processes[name].pid, signal.SIGSTOP)
             until_red_for(nodes, alerts | {"NothingSaved"})
             until_status_misses("two", nodes)
             assert "retire" not in verdict.inner_text()
             for name in nodes:
-                os.killpg(kits.processes[name].pid, signal.SIGCONT)
+                signal_group(kits.processes[name].pid, signal.SIGCONT)
             expect(page.locator("#tally")).to_contain_text("2 saving")
 
         splitledger("pause", kits.folder("two"))

@@ -5,7 +5,7 @@ import signal
 import time
 
 from splitledger.cluster.launcher import launch
-from tests.clusters import Run, write_job
+from tests.clusters import Run, signal_group, write_job
 
 LEASE_S = 5.0
 
@@ -23,7 +23,7 @@ def test_no_step_is_saved_whose_vote_left_after_the_quorum_was_gone(tmp_path) ->
             followers = [cluster.nodes[name] for name in roles if roles[name] == "follower"]
             followers.pop()  # so that the leader is just one short of a commit
             for member in followers:
-                member.signal(signal.SIGSTOP)
+                signal_group(member.pid, signal.SIGSTOP)
             gone_at = time.time()
             await asyncio.sleep(2.5 * LEASE_S)
             back_at = time.time()

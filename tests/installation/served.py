@@ -1,14 +1,13 @@
 """An alliance whose nodes all run `serve`, and the jobs that its tests submit."""
 
 import json
-import os
 import shutil
 import signal
 from pathlib import Path
 from typing import Any
 
 from tests.alliance.kits import Kits
-from tests.clusters import splitledger, wait_until
+from tests.clusters import signal_group, splitledger, wait_until
 
 # It leaves a file beside its folder when it is imported, and fails if it finds one called `broken`.
 NETWORK = """
@@ -47,7 +46,7 @@ class Served(Kits):
 
     def kill(self, *names: str) -> None:
         for name in names or self.job.nodes:
-            os.killpg(self.processes[name].pid, signal.SIGKILL)
+            signal_group(self.processes[name].pid, signal.SIGKILL)
             self.processes[name].wait()
 
     def enrol_servers(self, *names: str) -> None:

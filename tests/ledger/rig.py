@@ -15,7 +15,6 @@ from typing import Any
 
 import aiohttp
 import msgspec
-import psutil
 
 from splitledger.config.node import Member, NodeConfig
 from splitledger.identity.authorities import Authorities
@@ -24,7 +23,7 @@ from splitledger.ledger.client import EtcdLedger
 from splitledger.ledger.gateway import Gateway, MemberError, Peer, open_session
 from splitledger.protocol.ports import LedgerUnavailableError
 from splitledger.system.concurrency import stop
-from tests.clusters import is_alive
+from tests.clusters import signal_group
 
 MEMBERS = A, B, C, D = ["ledger-0", "ledger-1", "ledger-2", "ledger-3"]
 
@@ -142,21 +141,16 @@ class Rig:
             )
 
     def signal(self, number: signal.Signals, *names: str) -> None:
-        for name in names:
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(self.processes[name].pid, number)
+        """Sends it to all at once, and returns once it has taken effect on their etcds too."""
+        for send in os.killpg, signal_group:
+            for name in names:
+                with contextlib.suppress(ProcessLookupError):
+                    send(self.processes[name].pid, number)
 
     def kill(self, *names: str) -> None:
-        """Returns once their etcds are gone too."""
-        children = []
-        for name in names:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                children += psutil.Process(self.processes[name].pid).children()
         self.signal(signal.SIGKILL, *names)
         for name in names:
             self.processes.pop(name).wait()
-        while any(map(is_alive, children)):
-            psutil.wait_procs(children, timeout=0.02)
 
     def wipe(self, name: str) -> None:
         shutil.rmtree(self.state(name))

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import os
 import shutil
 import signal
 from pathlib import Path
@@ -13,7 +12,7 @@ from splitledger.node.process import waiting_for
 from splitledger.protocol.entries import NO_OP
 from splitledger.protocol.ports import LedgerUnavailableError
 from tests.alliance.kits import Kits
-from tests.clusters import splitledger, wait_until
+from tests.clusters import signal_group, splitledger, wait_until
 
 HOSPITAL = "hospital-0"
 
@@ -24,7 +23,7 @@ def state(kits: Kits, name: str) -> Path:
 
 def kill(kits: Kits, *names: str) -> None:
     for name in names:
-        os.killpg(kits.processes[name].pid, signal.SIGKILL)
+        signal_group(kits.processes[name].pid, signal.SIGKILL)
         kits.processes[name].wait()
 
 
@@ -109,7 +108,7 @@ def test_a_machine_that_slept_through_its_replacement_leads_no_bootstrap(tmp_pat
         kits.start(replaced)
         wait_until(lambda: "needs 3 of its 4" in kits.waiting(replaced))
         old, old_state = kits.processes[replaced], state(kits, replaced)
-        os.killpg(old.pid, signal.SIGSTOP)
+        signal_group(old.pid, signal.SIGSTOP)
         votes = {name: kits.said_by(name).count(": voting") for name in members}
         kits.move(replaced)
         kits.start(*members)
@@ -124,7 +123,7 @@ def test_a_machine_that_slept_through_its_replacement_leads_no_bootstrap(tmp_pat
         before = bootstraps(kits)
         kits.start(emptied, lagging)
         wait_until(lambda: all("needs 3 of its 4" in kits.waiting(m) for m in (emptied, lagging)))
-        os.killpg(old.pid, signal.SIGCONT)
+        signal_group(old.pid, signal.SIGCONT)
         wait_until(
             lambda: "to lead to this machine" in waiting_for(old_state) or bootstraps(kits) > before
         )

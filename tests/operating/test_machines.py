@@ -1,7 +1,6 @@
 """An alliance on separate machines is changed while it trains, and then checked from its kits."""
 
 import json
-import os
 import shutil
 import signal
 from pathlib import Path
@@ -9,7 +8,7 @@ from pathlib import Path
 from splitledger.config.folder import RunFolder
 from splitledger.node.process import waiting_for
 from tests.alliance.kits import Kits
-from tests.clusters import splitledger, wait_until
+from tests.clusters import signal_group, splitledger, wait_until
 
 
 def replayed(kit: Path) -> str:
@@ -21,14 +20,14 @@ def replayed(kit: Path) -> str:
 
 def replace_a_member_that_is_only_asleep(kits: Kits) -> None:
     old, state = kits.processes["ledger-2"], RunFolder(kits.kit("ledger-2")).state("ledger-2")
-    os.killpg(old.pid, signal.SIGSTOP)
+    signal_group(old.pid, signal.SIGSTOP)
     times = kits.said_by("ledger-2").count("ledger-2: voting")
     kits.move("ledger-2")
     kits.start("ledger-2")
     wait_until(lambda: kits.said_by("ledger-2").count("ledger-2: voting") > times)
-    os.killpg(old.pid, signal.SIGCONT)
+    signal_group(old.pid, signal.SIGCONT)
     wait_until(lambda: "If another machine has replaced this one" in waiting_for(state), 60)
-    os.killpg(kits.processes["ledger-0"].pid, signal.SIGKILL)  # now nothing commits without it
+    signal_group(kits.processes["ledger-0"].pid, signal.SIGKILL)  # now nothing commits without it
 
 
 def test_every_kind_of_node_is_replaced_and_each_party_checks_its_own(tmp_path: Path) -> None:
@@ -39,9 +38,9 @@ def test_every_kind_of_node_is_replaced_and_each_party_checks_its_own(tmp_path: 
         kits.give_a_dns_entry("ledger-2")
         kits.start(*kits.job.nodes)
         kits.until_more_saved("hospital-0", 40)
-        os.killpg(kits.processes["hospital-0"].pid, signal.SIGSTOP)  # or the run might end first
+        signal_group(kits.processes["hospital-0"].pid, signal.SIGSTOP)  # or the run might end first
         splitledger("pause", root)
-        os.killpg(kits.processes["hospital-0"].pid, signal.SIGCONT)
+        signal_group(kits.processes["hospital-0"].pid, signal.SIGCONT)
         splitledger("snapshot", root)
 
         kits.hosts["trunk-2"] = kits.hosts["trunk-0"] + "00"

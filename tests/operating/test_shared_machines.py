@@ -10,7 +10,7 @@ import pytest
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import MEMBERS
 from tests.alliance.kits import Kits
-from tests.clusters import splitledger, wait_until
+from tests.clusters import signal_group, splitledger, wait_until
 from tests.repository import ROOT
 
 LIGHT = ("[network]", 'build = "small:build"', f'path = "{ROOT}/examples/networks"')
@@ -29,6 +29,7 @@ def wipe(kits: Kits, *names: str) -> None:
     for name in names:
         os.killpg(kits.processes[name].pid, signal.SIGKILL)
     for name in names:
+        signal_group(kits.processes[name].pid, signal.SIGKILL)
         kits.processes[name].wait()
         shutil.rmtree(RunFolder(kits.kit(name)).state(name))
 

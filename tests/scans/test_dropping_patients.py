@@ -1,7 +1,6 @@
 """A hospital drops patients in mid-job, deletes their files, and finishes all the same."""
 
 import json
-import os
 import shutil
 import signal
 from pathlib import Path
@@ -22,7 +21,7 @@ from splitledger.protocol.accounts import Batches
 from splitledger.protocol.signatures import Signer
 from splitledger.storage.files import is_in_use
 from tests.alliance.kits import Kits
-from tests.clusters import splitledger, wait_until
+from tests.clusters import signal_group, splitledger, wait_until
 from tests.scans import test_growing_folders
 from tests.scans.sites import make_scans
 from tests.scans.test_growing_folders import NAME, SECRET, Site
@@ -168,7 +167,7 @@ def test_a_job_outlasts_new_scans_a_drop_and_lost_disks(tmp_path: Path, has_mirr
         kits.start(*kits.job.members, *kits.job.servers, NAME)
 
         def lose_the_state_disk() -> None:
-            os.killpg(kits.processes[NAME].pid, signal.SIGKILL)
+            signal_group(kits.processes[NAME].pid, signal.SIGKILL)
             kits.processes[NAME].wait()
             shutil.rmtree(kit.state(NAME))
 

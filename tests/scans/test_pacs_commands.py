@@ -4,7 +4,6 @@ import base64
 import csv
 import io
 import json
-import os
 import shutil
 import signal
 from collections.abc import Iterator
@@ -15,7 +14,7 @@ import pytest
 from splitledger.config import pacs
 from splitledger.config.folder import RunFolder
 from tests.alliance.kits import Kits
-from tests.clusters import splitledger, train, wait_until
+from tests.clusters import signal_group, splitledger, train, wait_until
 from tests.scans.orthanc import (
     PASSWORD,
     USER,
@@ -118,7 +117,7 @@ def test_a_hospital_outlasts_its_pacs_and_drops_a_patient(tmp_path: Path, orthan
         splitledger("pause", kits.root)
 
         orthanc.kill()
-        os.killpg(kits.processes[NAME].pid, signal.SIGKILL)
+        signal_group(kits.processes[NAME].pid, signal.SIGKILL)
         kits.processes[NAME].wait()
         shutil.rmtree(kit.state(NAME))
         shutil.rmtree(kit.cache(NAME))
