@@ -23,7 +23,8 @@ from tests.promises.scenarios import (
 )
 from tests.stored import releases
 
-LABELS = {"0.2.0": "0.2.0", "0.3.0": "wire 15"}  # all that each tells a server on another wire
+# All that each tells a server on another wire.
+LABELS = {"0.2.0": "0.2.0", "0.3.0": "wire 15", "0.4.0": "wire 16"}
 
 
 def begin_with(rig, release):
