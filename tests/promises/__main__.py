@@ -66,6 +66,7 @@ SCENARIOS = {
         refusals.refusals,
         restores.restore,
         guides.guides,
+        months.restored_drop,
         partitions.cancels,
         consent.revoked_keys,
         scenarios.queue,
@@ -88,6 +89,8 @@ SCENARIOS = {
         one_model.one_model,
         membership.absences,
         repairs.flipped_bit,
+        repairs.checkpoints,
+        peaks.short_epochs,
         scenarios.recover,
         repairs.full_disks,
         membership.replaced_member,
@@ -118,7 +121,7 @@ SCENARIOS |= {
 }
 RIGS = dict.fromkeys(["launcher", "scores"], Launcher)
 RIGS |= dict.fromkeys(["refusals", "restore", "mistakes", "guides"], Enrolled)
-RIGS["months"] = Lasting
+RIGS |= dict.fromkeys(["months", "restored-drop"], Lasting)
 # With the row for which each must have timed a gap.
 ALONE = {
     "lost-zone": "Z3",

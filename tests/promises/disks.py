@@ -355,13 +355,22 @@ def _fields(data):
     return found
 
 
+def raft_log(state):
+    """The segment to which a member's etcd has written last."""
+    return max(state.glob("etcd-*/member/wal/*.wal"), key=lambda path: path.stat().st_mtime)
+
+
+def checkpoint(state):
+    """The file in which a member has noted what that etcd's log leads to, if there is one."""
+    return next(raft_log(state).parents[2].glob("*.checkpoint"), None)
+
+
 def flip_kind(state, chance, is_early=False):
     """Turns a record of Raft's state into an entry, which etcd's checksum does not notice.
 
     It is a late record, or an early one that has a vote and was written before a commit.
     """
-    path = max(state.glob("etcd-*/member/wal/*.wal"), key=lambda path: path.stat().st_mtime)
-    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as data:
+    with raft_log(state).open("r+b") as file, mmap.mmap(file.fileno(), 0) as data:
         at, kinds_at, early_at, index = 0, [], [], 0
         while at + 10 <= len(data) and (word := struct.unpack_from("<Q", data, at)[0]):
             inner = _fields(data[at + 8 : at + 8 + word % 2**56]).get(3, b"")

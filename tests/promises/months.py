@@ -194,9 +194,12 @@ def add_scans(rig):
 class Patients:
     """Some of a hospital's patients, of whom the last is held out."""
 
-    def __init__(self, rig, name):
+    def __init__(self, rig, name, numbers=()):
         count = rig.record["jobs"]["first"]["spec"]["studies"][name]
-        numbers = [*rig.chance.sample(range(count), 3), count + rig.chance.randrange(HELD_OUT)]
+        numbers = numbers or [
+            *rig.chance.sample(range(count), 3),
+            count + rig.chance.randrange(HELD_OUT),
+        ]
         self.rig, self.name = rig, name
         self.ids = [f"planted-patient-{n}" for n in numbers]
         self.files = [rig.scans(name) / f"planted-file-{n}.png" for n in numbers]
@@ -473,3 +476,56 @@ def months(rig):
     rig.insist("evaluate", rig.kit(SITE), by=SITE)
     for patients in at_site, at_mover:
         patients.are_left_out("M2", "in a job or a command")
+
+
+def restored_drop(rig):
+    """Faults strike a kit from before a drop while it waits, and it is given half of the IDs.
+
+    Opt-outs keep coming. So a second such kit is first told to drop those patients and others at
+    once, and a third to drop as many others.
+    """
+    rig.write_job("first", [48, 51, 48], 3, "", PROTECTED, epochs=EPOCHS, build="build_watched")
+    rig.launch(mbit_s=MBIT_S, verb="serve")
+    rig.start_console()
+    strikes, chance, words = Faults(rig), rig.chance, "splitledger drop"
+
+    def go_back(patients):
+        with strikes.holding("pause", [name := patients.name], chance):
+            backup = back_up(rig, name)
+        patients.drop()
+        two_epochs(rig, "M2", name, "after the drop")
+        restore(rig, name, backup)
+        waits_for(rig, "M11", name, words)
+
+    def give_again(patients):
+        patients.drop()
+        two_epochs(rig, "M11", patients.name, "once the drop has been given again")
+        patients.are_left_out("M11", "since the drop was given again")
+
+    with rig.weather(strikes, ELSEWHERE):
+        go_back(patients := Patients(rig, SITE))
+        for kind, names in ("wipe", [SITE]), ("kill", [SITE]), ("blackout", rig.nodes):
+            strikes.strike(kind, names, 0, chance)
+            waits_for(rig, "M11", SITE, words)
+        rig.call("drop", rig.kit(SITE), *patients.ids[:2], "--wait-s", 0, by=SITE)
+        strikes.strike("kill", [SITE], 0, chance)
+        waits_for(rig, "M11", SITE, words)
+        give_again(patients)
+    go_back(patients := Patients(rig, MOVER, [0, 1, 2, 48]))
+    others = Patients(rig, MOVER, [3, 4, 5, 49])
+    rig.call("drop", rig.kit(MOVER), *patients.ids, *others.ids, "--wait-s", 30, by=MOVER)
+    give_again(patients)
+    others.dropped_at = patients.dropped_at
+    others.are_left_out("M2", "since they were dropped together with the earlier ones")
+    go_back(patients := Patients(rig, STEADY, [0, 1, 2, 48]))
+    others, begun = Patients(rig, STEADY, [3, 4, 5, 49]), len(submissions(rig, STEADY))
+    rig.call("drop", rig.kit(STEADY), *others.ids, "--wait-s", 30, by=STEADY)
+    since = time.time()
+    time.sleep(30)
+    begun = len(submissions(rig, STEADY)) - begun
+    used = len(patients.marks & rig.computed_on(since)) if begun else 0
+    what = f"after a drop of others, {STEADY} has begun {begun} steps, with {used} dropped studies"
+    rig.see("M11", not begun, what)
+    give_again(patients)
+    rig.insist("stop", rig.dir)
+    finish_queue(rig)

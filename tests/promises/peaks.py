@@ -6,7 +6,7 @@ from tests.promises import disks
 from tests.promises.faults import Faults
 from tests.promises.long_links import PAYLOAD_BYTES, server_with_lanes
 from tests.promises.repairs import wait_until_whole
-from tests.promises.rig import SetUpError, until
+from tests.promises.rig import MEMBERS, SetUpError, until
 from tests.promises.scenarios import blackout, storm, trains_again
 from tests.promises.slowness import coordinator
 
@@ -25,6 +25,7 @@ TEARS = {
     "cut server": 2,
 }
 FEWEST_GROUPS = 20
+SHORT_EPOCHS = 120
 _SHARED = "[training]\nround_steps = 32"
 
 
@@ -117,3 +118,36 @@ def groups(rig):
     rig.finish()
     if (count := len(sealed_groups(rig))) < FEWEST_GROUPS:
         raise SetUpError(f"only {count} groups were sealed")
+
+
+def short_epochs(rig):
+    """A job keeps its best epoch. Each epoch is one step, so one write to the ledger ends several.
+
+    Slow members make those writes longer. Servers fail, and the hospital loses its disk.
+    """
+    tables = "[data]\nheld_out = 32\n[training]\nkeep_best = true"
+    rig.write_job("first", [8], 3, "lease_s = 10.0", tables, epochs=SHORT_EPOCHS)
+    rig.launch(mbit_s=4)
+    strikes, chance, site = Faults(rig), rig.chance, rig.hospitals[0]
+    for turn, (kind, names) in enumerate(
+        [
+            ("slow", MEMBERS),
+            ("kill", [chance.choice(rig.servers)]),
+            ("wipe", [site]),
+            ("slow", rig.servers),
+            ("wipe", strikes.fragile),
+            ("blackout", rig.nodes),
+        ],
+        1,
+    ):
+        rig.wait_for("L4", "more epochs", lambda turn=turn: rig.saved() > turn * SHORT_EPOCHS / 8)
+        strikes.strike(kind, names, 4 * (kind == "slow"), chance)
+    rig.finish()
+    entries, epochs = logged(rig), [*range(1, SHORT_EPOCHS + 1)]
+    writes = [each["at"] for each in entries if each["kind"] == "Seal"]
+    if len({*writes}) == len(writes):
+        raise SetUpError("no write has ended two epochs")
+    kept = sorted({each["updates"] for each in disks.snapshots(rig.state(site)).values()})
+    rig.compare("N9", "the epochs that have a snapshot", kept, epochs)
+    scored = sorted({each["epochs"] for each in entries if each["kind"] == "Score"} - {0})
+    rig.compare("N9", "the epochs that have a score", scored, epochs)

@@ -10,7 +10,7 @@ import time
 
 from tests.promises import disks
 from tests.promises.faults import Faults
-from tests.promises.rig import MEMBERS, SetUpError, until
+from tests.promises.rig import MEMBERS, STILL_S, SetUpError, until
 from tests.promises.scenarios import (
     BESIDE,
     answer,
@@ -99,10 +99,30 @@ def full_disks(rig):
     rig.finish()
 
 
+@contextlib.contextmanager
+def blackout_that_damages(rig, member, late):
+    """The block damages that member's disk, and the server with the longer log loses its own.
+
+    A sound member returns `late`, so the bad disk is read.
+    """
+    with rig.noting("faults", kind="blackout", nodes=rig.nodes):
+        rig.signal(signal.SIGSTOP, *rig.nodes)
+        rig.kill(*rig.nodes)
+        rig.autopsy()
+    logs = rig.record["autopsies"][-1]["servers"]
+    ahead = max(logs, key=lambda name: logs[name]["length"])
+    with rig.noting("faults", kind="damage", nodes=[member, ahead]):
+        yield
+        shutil.rmtree(rig.state(ahead))
+    rig.start(*(name for name in rig.nodes if name != late))
+    until(trains_again(rig, rig.hospitals), 20, 0.3)
+    rig.start(late)
+    rig.wait_for("C7", "training to resume", trains_again(rig, rig.hospitals))
+
+
 def flipped_bit(rig):
     """In each of six blackouts, one bit of a member's log flips, and a server loses its disk.
 
-    That is the server with the longer log. A sound member returns late, so the bad disk is read.
     The last two flips are early in a long log.
     """
     rig.write_job("first", [64000, 64000], 2, "lease_s = 10.0")
@@ -112,19 +132,45 @@ def flipped_bit(rig):
         time.sleep(10 * is_early)
         wait_until_whole(rig)
         flipped, late = rig.chance.sample(MEMBERS, 2)
-        with rig.noting("faults", kind="blackout", nodes=rig.nodes):
-            rig.signal(signal.SIGSTOP, *rig.nodes)
-            rig.kill(*rig.nodes)
-            rig.autopsy()
-        logs = rig.record["autopsies"][-1]["servers"]
-        ahead = max(logs, key=lambda name: logs[name]["length"])
-        with rig.noting("faults", kind="damage", nodes=[flipped, ahead]):
+        with blackout_that_damages(rig, flipped, late):
             disks.flip_kind(rig.state(flipped), rig.chance, is_early)
-            shutil.rmtree(rig.state(ahead))
-        rig.start(*(name for name in rig.nodes if name != late))
-        until(trains_again(rig, rig.hospitals), 20, 0.3)
-        rig.start(late)
-        rig.wait_for("C7", "training to resume", trains_again(rig, rig.hospitals))
+    rig.insist("stop", rig.dir)
+    rig.finish()
+
+
+def checkpoints(rig):
+    """As `flipped-bit`, but every member has a checkpoint of its log, and has logged more since.
+
+    A bit flips before it, or behind it. A log goes back to before it. Then the logs stay whole,
+    and the members that return first have a damaged checkpoint, another's, and an earlier etcd's.
+    """
+    rig.write_job("first", [64000, 64000], 2, "lease_s = 10.0")
+    rig.launch(mbit_s=2)
+    chance, earlier = rig.chance, b""
+
+    def found():
+        return {name: disks.checkpoint(rig.state(name)) for name in MEMBERS}
+
+    for how in "early bit", "late bit", "old log", "bad checkpoints":
+        rig.wait_for("C6", "every member to vote", lambda: all(map(rig.is_voting, MEMBERS)))
+        struck, second, third, late = chance.sample(MEMBERS, 4)
+        old_log = (log := disks.raft_log(rig.state(struck))).read_bytes()
+        if not until(lambda: all(found().values()), STILL_S, 0.5):
+            raise SetUpError(f"the members have only the checkpoints {found()}")
+        wait_until_whole(rig)
+        rig.wait_for("L4", "steps behind the checkpoints", trains_again(rig, rig.hospitals))
+        with blackout_that_damages(rig, struck, late):
+            paths = found()
+            if how == "old log":
+                log.write_bytes(old_log)
+            elif how == "bad checkpoints":
+                (data := bytearray(paths[struck].read_bytes()))[chance.randrange(len(data))] ^= 1
+                paths[struck].write_bytes(data)
+                shutil.copy(paths[late], paths[second])
+                paths[third].write_bytes(earlier)
+            else:
+                disks.flip_kind(rig.state(struck), chance, how == "early bit")
+            earlier = paths[late].read_bytes()
     rig.insist("stop", rig.dir)
     rig.finish()
 
