@@ -7,6 +7,7 @@ import socket
 import ssl
 import subprocess
 import sys
+import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -141,7 +142,11 @@ def client_hello() -> bytes:
     return sent.read()
 
 
-def test_an_address_that_replays_hellos_is_turned_away_and_others_are_not(tmp_path: Path) -> None:
+def test_an_address_that_replays_hellos_is_turned_away_and_others_are_not(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The clock stands while the loop waits for a core, or the flood could keep to its share."""
+    monkeypatch.setattr("splitledger.transport.limits.now_s", time.thread_time)
     hello = client_hello()
 
     async def is_answered(address: str) -> bool:
