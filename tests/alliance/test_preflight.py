@@ -13,6 +13,7 @@ from unittest import mock
 
 import pytest
 
+from splitledger.cluster.machine import free_addresses
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.node import split_address
 from splitledger.identity.authorities import Authorities
@@ -39,14 +40,9 @@ def preflight(kits: Kits, name: str = SITE) -> dict[str, str]:
     return {check: "{verdict}: {words}".format(**each) for check, each in results.items()}
 
 
-def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as taken:
-        return taken.getsockname()[1]
-
-
 @contextlib.contextmanager
-def tinyproxy(home: Path, allowed_port: int) -> Iterator[int]:
-    port, settings = free_port(), home / "tinyproxy.conf"
+def tinyproxy(home: Path, port: int, allowed_port: int) -> Iterator[None]:
+    settings = home / "tinyproxy.conf"
     lines = (f"Port {port}", "Listen 127.0.0.1", "BasicAuth site s3cret", "Timeout 600")
     settings.write_text("\n".join([*lines, f"ConnectPort {allowed_port}", ""]))
     command = ["tinyproxy", "-d", "-c", settings]
@@ -54,7 +50,7 @@ def tinyproxy(home: Path, allowed_port: int) -> Iterator[int]:
         proxy = subprocess.Popen(command, stdout=log, preexec_fn=dying_with_us())
     try:
         wait_until(lambda: "Accepting connections" in (home / "proxy.log").read_text())
-        yield port
+        yield
     finally:
         proxy.kill()
         proxy.wait()
@@ -135,7 +131,8 @@ def test_a_hospital_outlasts_a_closed_proxy_and_an_expired_certificate(tmp_path:
         assert "expired on" in said and "splitledger certificate request" in said
         authorities.issue(SITE, own)
 
-        port = kits.enter_context(tinyproxy(tmp_path, allowed_port=7443))
+        _, port = split_address(*kits.enter_context(free_addresses(1)))
+        kits.enter_context(tinyproxy(tmp_path, port, allowed_port=7443))
         kits.edit(SITE, "threads =", f'proxy = "http://site:wrong@localhost:{port}"\nthreads =')
         kits.start(SITE)
         wait_until(

@@ -4,7 +4,6 @@ import contextlib
 import io
 import json
 import os
-import socket
 import ssl
 import subprocess
 import threading
@@ -17,6 +16,7 @@ import numpy as np
 import pydicom
 import requests
 
+from splitledger.cluster.machine import free_addresses
 from tests.clusters import wait_until
 
 PROGRAM, PLUGIN = "/usr/sbin/Orthanc", "/usr/share/orthanc/plugins/libOrthancDicomWeb.so"
@@ -76,13 +76,12 @@ class Orthanc:
     """It listens only on this machine, and asks for the password."""
 
     def __init__(self, home: Path, **settings: object) -> None:
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            port = free.getsockname()[1]
-        self.home, self.root = home, f"http://127.0.0.1:{port}"
-        self.address, self._session = f"{self.root}/dicom-web", requests.Session()
-        self._session.auth, self._session.trust_env = (USER.encode(), PASSWORD.encode()), False
+        self._claims = contextlib.ExitStack()  # so its port stays its own while it is down
+        [address] = self._claims.enter_context(free_addresses(1))
+        self.home, self.root = home, f"http://{address}"
+        self.address = f"{self.root}/dicom-web"
         self.settings = {
-            "HttpPort": port,
+            "HttpPort": int(address.partition(":")[2]),
             "RemoteAccessAllowed": False,
             "DicomServerEnabled": False,
             "AuthenticationEnabled": True,
@@ -99,7 +98,8 @@ class Orthanc:
         return self
 
     def __exit__(self, *_: object) -> None:
-        self.kill()
+        with self._claims:
+            self.kill()
 
     def start(self) -> None:
         self.home.mkdir(parents=True, exist_ok=True)
@@ -116,20 +116,26 @@ class Orthanc:
         self._process.kill()
         self._process.wait()
 
+    def ask(self, method: str, path: str, **options) -> requests.Response:
+        """On a new connection, as Orthanc could hang up on an idle one just as it is used."""
+        with requests.Session() as session:
+            session.auth, session.trust_env = (USER.encode(), PASSWORD.encode()), False
+            return session.request(method, self.root + path, **options)
+
     def _answers(self) -> bool:
         assert self._process.poll() is None, (self.home / "log").read_text()
         with contextlib.suppress(requests.ConnectionError):
-            return self._session.get(f"{self.root}/system").ok
+            return self.ask("GET", "/system").ok
         return False
 
     def store(self, files: Iterable[pydicom.Dataset | bytes]) -> None:
         for each in files:
             content = each if isinstance(each, bytes) else as_file(each)
-            self._session.post(f"{self.root}/instances", content).raise_for_status()
+            self.ask("POST", "/instances", data=content).raise_for_status()
 
     def delete(self, uid: str) -> None:
-        for found in self._session.post(f"{self.root}/tools/lookup", uid).json():
-            self._session.delete(self.root + found["Path"]).raise_for_status()
+        for found in self.ask("POST", "/tools/lookup", data=uid).json():
+            self.ask("DELETE", found["Path"]).raise_for_status()
 
 
 class Reply(NamedTuple):
@@ -164,7 +170,7 @@ class Relay(ThreadingHTTPServer):
     def forward(self, path: str) -> Reply:
         kind = 'multipart/related; type="application/dicom"; transfer-syntax=*'
         accept = kind if is_a_fetch(path) else "application/dicom+json"
-        reply = self.orthanc._session.get(self.orthanc.root + path, headers={"Accept": accept})
+        reply = self.orthanc.ask("GET", path, headers={"Accept": accept})
         kind = reply.headers.get("Content-Type", "text/plain")
         return Reply(reply.status_code, reply.content, {"Content-Type": kind})
 
