@@ -98,11 +98,15 @@ def test_one_order_switches_the_nodes_that_are_ready_and_the_others_follow(tmp_p
         wait_until(lambda: operator.run("pause", "alliance", statuses=(0, 1)).returncode == 0)
         sites.start(*SITES)
         wait_until(lambda: all("paused" in sites.said_by(site) for site in SITES))
-        with sites.held(*SITES):  # or the job could finish while a command starts or ends
-            operator.run("resume", "alliance")
-        wait_until(lambda: sites.saved_at(LATE))
-        with sites.held(*SITES):
-            operator.run("pause", "alliance")
+        # A site trains only until its first save, or it could finish during a command or a wait.
+        with sites.held(PROMPT):
+            with sites.held(LATE):
+                operator.run("resume", "alliance")
+            wait_until(lambda: sites.saved_at(LATE))
+        with sites.held(LATE):
+            wait_until(lambda: sites.saved_at(PROMPT))
+            with sites.held(PROMPT):
+                operator.run("pause", "alliance")
 
         sites.install("operator", *(name for name in NODES if name not in (LATE, SERVERS[2])))
         spoil(other := install(tmp_path / "other"), "learning/terms.py", "_STUDIES += 1")
