@@ -57,6 +57,7 @@ def test_each_job_that_runs_side_by_side_has_its_metrics(tmp_path: Path) -> None
             return values(get(link, "metrics")[1], f"splitledger_{name}")
 
         kits.serve()
+        kits.until_queue_answers()
         for name, site in zip(("two", "three"), kits.job.hospitals, strict=True):
             job = f"studies = {{{site} = 640}}", "epochs = 9000", OWN_NETWORK
             kits.submit(name, *job, approved_by=(site,))

@@ -44,6 +44,15 @@ class Served(Kits):
     def serve(self, *names: str) -> None:
         self.start(*(names or self.job.nodes), command="serve")
 
+    def until_queue_answers(self) -> None:
+        """A command that changes the queue does not wait for servers that are only starting."""
+
+        def answers() -> bool:
+            said = splitledger("jobs", self.root, "--json", status=None)
+            return not said.returncode and "The ledger did not answer" not in said.stderr
+
+        wait_until(answers)
+
     def kill(self, *names: str) -> None:
         for name in names or self.job.nodes:
             signal_group(self.processes[name].pid, signal.SIGKILL)

@@ -21,6 +21,7 @@ def test_a_newcomer_joins_a_later_job(tmp_path: Path) -> None:
         policy = replace(config.policy or Policy(), ask_about_newcomers=True)
         write_toml(path, replace(config, policy=policy))
         kits.serve()
+        kits.until_queue_answers()
         kits.submit("a", "studies = [64]", "epochs = 100000", OWN_NETWORK, approved_by=(OLD,))
         kits.until_saved("a", 1)
         splitledger("pause", folder := kits.folder("a"))

@@ -33,6 +33,7 @@ def are_back(files):
 def test_every_file_of_a_later_job_returns(tmp_path, command, ending, harmed):
     with Served(tmp_path, "studies = [32, 32]", "trunk_servers = 2") as kits:
         kits.serve()
+        kits.until_queue_answers()
         endless = "studies = [96, 640000]", OWN_NETWORK
         kits.submit("later", *endless, approved_by=(SITE, OTHER))
         kits.until_saved("later", 40)

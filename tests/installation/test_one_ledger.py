@@ -53,6 +53,7 @@ def test_jobs_of_different_hospitals_train_side_by_side_and_one_outlives_the_oth
 
     with Served(tmp_path, "studies = [32, 32]", "trunk_servers = 2", OWN_NETWORK) as kits:
         kits.serve()
+        kits.until_queue_answers()
         for name, site in zip(("left", "right"), kits.job.hospitals, strict=True):
             kits.submit(name, f"studies = {{ {site} = 64 }}", *ENDLESS[1:], approved_by=(site,))
         kits.submit("both", "studies = [32, 32]", OWN_NETWORK, approved_by=(*kits.job.hospitals,))

@@ -47,6 +47,7 @@ def kits(tmp_path: Path) -> Iterator[Served]:
             for key in "share_scores", "share_evaluation":
                 kits.edit(name, f"{key} = false", f"{key} = true")
         kits.serve()
+        kits.until_queue_answers()
         (tmp_path / "code/tiny.py").write_text(HOLDING)
         (hold := kits.kit(SLOW) / "jobs/best/hold").parent.mkdir(parents=True, exist_ok=True)
         hold.touch()

@@ -81,6 +81,7 @@ def test_a_slow_job_begins_beside_one_that_fills_the_ledger(tmp_path):
     with Served(tmp_path, "studies = [32, 32]", "trunk_servers = 3") as kits:
         (tmp_path / "code" / "tiny.py").write_text(NETWORK.replace("def build(setting):\n", SLOW))
         kits.serve()
+        kits.until_queue_answers()
         kits.submit("slow", "studies = { hospital-1 = 64 }", OWN_NETWORK)
         brakes = [kits.folder("slow", name) / "slow" for name in kits.job.servers]
         for brake in brakes:

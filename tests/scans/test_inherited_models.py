@@ -192,6 +192,7 @@ def test_run_and_submit_compare_with_the_code_that_the_earlier_job_had(tmp_path,
     lines, job = ("studies = [32]", "trunk_servers = 1"), tmp_path / "next.toml"
     with Served(tmp_path, *lines) as kits:
         kits.serve()
+        kits.until_queue_answers()
         (code := tmp_path / "code/tiny.py").write_text(PROJECTING)
         kits.submit("second", *lines, OWN_NETWORK, CUTS, approved_by=(NAME,))
         job.write_text("\n".join([*lines, OWN_NETWORK, CUTS]))

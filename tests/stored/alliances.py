@@ -19,6 +19,7 @@ from typing import Any
 import tomli_w
 
 from splitledger.cluster.machine import free_addresses
+from splitledger.jobs.children import _is_in, group_of
 from splitledger.node.process import dying_with_us
 from tests.clusters import wait_until
 from tests.stored.folders import SITES, Asker
@@ -86,6 +87,7 @@ class Alliance(contextlib.ExitStack):
                 os.killpg(process.pid, how)
         for process in stopping:
             process.wait()
+            until_group_has_ended(process.pid)
 
     def status(self, job: str = "first") -> str:
         """Returns what `status` prints, which is nothing while no server answers."""
@@ -149,6 +151,11 @@ class Alliance(contextlib.ExitStack):
         log = self.asker.log("alliance" if job == "first" else f"alliance/jobs/{job}")
         saved = {step["step_id"] for step in log if step["outcome"] == "saved"}
         assert told and {line["step_id"] for line in told} <= saved
+
+
+def until_group_has_ended(leader: int) -> None:
+    """A node's children can outlive it for a moment, and write to a disk that is then copied."""
+    wait_until(lambda: all(_is_in("ZX", pid) for pid in group_of(leader)))
 
 
 @contextlib.contextmanager

@@ -184,6 +184,7 @@ def test_a_later_job_goes_on_whatever_became_of_the_first_ledger(
     with Alliance(old := Asker(home, earlier)) as alliance:
         alliance.provision(projects.job(*[ENDLESS] * (first == "failed"), private))
         alliance.serve()
+        wait_until(lambda: alliance.shown("first"))
         alliance.submit("second", projects.job(ENDLESS, private))
         if first == "failed":
             for site in SITES:
