@@ -49,6 +49,19 @@ def test_a_finding_agrees_with_scikit_learn(decimals: int) -> None:
     assert result.patients["positives"] == len(set(groups[labels[:, 0] == 1]))
 
 
+@pytest.mark.parametrize("share_of_nan", [0, 0.3, 1])
+def test_an_evaluation_has_the_very_auroc_and_counts_of_training(share_of_nan: float) -> None:
+    chance, findings = np.random.default_rng(0), ["tied", "untied", "unlabelled"]
+    for studies in 1, 2, 5, 300:
+        labels = chance.choice([0, 0.5, 0.7, 1, np.nan], (studies, 3)).astype(np.float32)
+        said = chance.random(labels.shape)
+        said[:, 0], labels[:, 2] = said[:, 0].round(1), np.nan
+        said[chance.random(said.shape) < share_of_nan] = np.nan
+        figures = Findings().figures(said, labels, findings, [0.9])
+        for finding, own in Findings().measure(said, labels, findings).items():
+            assert (figures[finding].value, figures[finding].counts) == (own.value, own.counts)
+
+
 def test_the_page_gives_a_threshold_in_full() -> None:
     predictions, labels, groups = Cohort(200, 3).findings(seed=1)
     result = results(Findings(), 1 - (1 - predictions.astype(float)) * 1e-5, labels, groups)["it"]

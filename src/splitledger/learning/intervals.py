@@ -183,6 +183,7 @@ class Patients:
             lambda: collections.defaultdict(self._nobody)
         )
         self._measurable = collections.defaultdict[tuple[str, str], np.ndarray](self._nobody)
+        self._without: dict[bytes, dict[tuple[str, str], float]] = {}
         each_patient = np.split(np.argsort(groups), np.bincount(groups).cumsum()[:-1])
         for patient, measures in enumerate(map(measuring, each_patient)):
             for finding, measure in measures.items():
@@ -212,7 +213,11 @@ class Patients:
         return min(compared, default=len(own))
 
     def _measured_without(self, patients: np.ndarray) -> dict[tuple[str, str], float]:
-        return _measured(self._key, self._measuring(np.flatnonzero(~patients[self._groups])))
+        """Most figures of a finding ask about the same patients, so the answer is kept."""
+        if (whom := np.packbits(patients).tobytes()) not in self._without:
+            others = np.flatnonzero(~patients[self._groups])
+            self._without[whom] = _measured(self._key, self._measuring(others))
+        return self._without[whom]
 
     def _counted_for(self, findings: Iterable[str]) -> int:
         kinds = (has for finding in findings for has in self._counted[finding].values())

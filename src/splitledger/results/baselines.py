@@ -174,6 +174,7 @@ class KeptBaseline:
         folder, self.root, self._about = RunFolder(root), root, _about_in(root)
         self._job = require_code_in(folder, folder.job()).grown(self._about.admitted)
         self.kind, self.hospitals = self._about.asked.kind, [*self._about.sites]
+        self._job_at = functools.cache(self._read_job_at)  # as a large record takes half a second
         asked = self._about.asked
         if (self._job.identity(), code_digest(self._job.network)) != (asked.job, asked.code):
             raise BadInputError(
@@ -231,7 +232,7 @@ class KeptBaseline:
             own.turn_to_the_test()
         return own.studies()
 
-    def _job_at(self, hospital: str) -> Job:
+    def _read_job_at(self, hospital: str) -> Job:
         scans, moved = self._about.sites[hospital].scans, self._moved
         job = replace(self._job, scans=scans and scans.with_paths(moved))
         return as_trained(job, self.root / _RECORDS / hospital)

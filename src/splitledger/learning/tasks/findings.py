@@ -51,6 +51,9 @@ class Findings(Task):
         findings: Sequence[str],
         specificities: Sequence[float],
     ) -> dict[str, Measure]:
+        # The ROC curve gives the same AUROC as `measure`, except that it knows no ties among NaN.
+        if type(self).measure is Findings.measure and not np.isnan(predictions).any():
+            return ranking.measures_of(predictions, labels, findings, specificities)
         measures = self.measure(predictions.copy(), labels.copy(), findings)
         return ranking.added_to(measures, predictions, labels, findings, specificities)
 

@@ -2,8 +2,12 @@
 
 A study is *called positive* if its probability is at the threshold or above. Lowering the threshold
 through every probability that was given traces both the ROC and the precision-recall curve.
+
+An evaluation asks for these figures a thousand times, and once more for each patient. So they sort
+each finding's probabilities only once, and make few arrays. journal/scoring-speed.md has the times.
 """
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -16,6 +20,7 @@ from splitledger.protocol.models import Measure
 _GROUPS, _FEWEST_IN_A_GROUP = 10, 20  # of studies, in the plot of calibration
 _NEWTON_STEPS = 30
 _TINY = 1e-9  # keeps a division finite
+_NEARLY_0_AND_1 = np.nextafter(0, 1), np.nextafter(1, 0)
 
 _GLOSSARY = {
     "auroc": Figure(
@@ -83,6 +88,33 @@ class _Curve(NamedTuple):
     def precision(self) -> Floats:
         return np.asarray(self.found / (self.found + self.false_alarms))
 
+    @property
+    def auroc(self) -> float:
+        """The area of the trapezia is counted in whole numbers, so only the division rounds."""
+        found, alarms = self.found, self.false_alarms
+        twice = found[0] * alarms[0] + (found[1:] + found[:-1]) @ (alarms[1:] - alarms[:-1])
+        return float(twice / (2 * found[-1] * alarms[-1]))
+
+
+def measures_of(
+    predictions: Floats, labels: Floats, findings: Sequence[str], specificities: Sequence[float]
+) -> dict[str, Measure]:
+    """Returns each finding's AUROC, with its other figures. It has none without both labels."""
+    measures = {}
+    columns = predictions.T, (labels > 0.5).T.copy(), (labels <= 0.5).T.copy()
+    for finding, values, has, lacks in zip(findings, *columns, strict=True):
+        positives, negatives = int(np.count_nonzero(has)), int(np.count_nonzero(lacks))
+        counts, values = {"positives": positives, "negatives": negatives}, values.copy()
+        if not (positives and negatives):
+            measures[finding] = Measure(None, counts)
+            continue
+        if positives + negatives < len(has):
+            values, has = values.compress(known := has | lacks), has.compress(known)
+        curve = _curve(values, has)
+        others = _figures(curve, values, has, specificities)
+        measures[finding] = Measure(curve.auroc, counts, others)
+    return measures
+
 
 def added_to(
     measures: dict[str, Measure],
@@ -91,9 +123,9 @@ def added_to(
     findings: Sequence[str],
     specificities: Sequence[float],
 ) -> dict[str, Measure]:
-    for finding, values, truth in zip(findings, predictions.T, labels.T, strict=True):
-        if finding in measures and (known := _known(values, truth)):
-            measures[finding].others.update(_figures(*known, specificities))
+    for finding, ranked in measures_of(predictions, labels, findings, specificities).items():
+        if finding in measures:
+            measures[finding].others.update(ranked.others)
     return measures
 
 
@@ -152,29 +184,28 @@ def _known(values: Floats, labels: Floats) -> tuple[Floats, np.ndarray] | None:
 
 
 def _curve(values: Floats, has: np.ndarray) -> _Curve:
-    order = np.argsort(-values)
-    ranked = values[order]
-    ends = np.append(np.flatnonzero(ranked[1:] != ranked[:-1]), len(ranked) - 1)  # of each tie
+    ranked = values[order := (-values).argsort()]
+    (ends,) = np.concatenate([ranked[1:] != ranked[:-1], [True]]).nonzero()  # of each tie
     found = has[order].cumsum()[ends]
     return _Curve(ranked[ends], found, ends + 1 - found)
 
 
 def _figures(
-    values: Floats, has: np.ndarray, specificities: Sequence[float]
+    curve: _Curve, values: Floats, has: np.ndarray, specificities: Sequence[float]
 ) -> dict[str, float | None]:
-    curve = _curve(values, has)
-    sensitivity = curve.sensitivity
-    figures: dict[str, float | None] = {
-        "average_precision": float(np.diff(sensitivity, prepend=0) @ curve.precision)
-    }
+    sensitivity, positives = curve.sensitivity, curve.found[-1]
+    gains = sensitivity.copy()
+    gains[1:] -= sensitivity[:-1]
+    figures: dict[str, float | None] = {"average_precision": float(gains @ curve.precision)}
     for specificity in specificities:
         allowed = (1 - specificity) * curve.false_alarms[-1] + 1e-9
-        at, name = np.searchsorted(curve.false_alarms, allowed) - 1, f"at_{100 * specificity:g}"
+        at = curve.false_alarms.searchsorted(math.ceil(allowed)) - 1
+        name = f"at_{100 * specificity:g}"
         figures[f"sensitivity_{name}"] = float(sensitivity[at]) if at >= 0 else 0.0
         figures[f"threshold_{name}"] = float(curve.thresholds[at]) if at >= 0 else None
     return figures | {
-        "prevalence": float(has.mean()),
-        "observed_to_expected": float(has.sum() / max(_TINY, values.sum())),
+        "prevalence": float(positives / len(has)),
+        "observed_to_expected": float(positives / max(_TINY, values.sum())),
         "calibration_slope": _slope(values, has),
         "brier": float(np.square(values - has).mean()),
     }
@@ -185,16 +216,20 @@ def _slope(values: Floats, has: np.ndarray) -> float | None:
 
     Nor has it one if it would depend on the odds of a probability of 0 or 1, which are not known.
     """
-    within = values.astype(np.float64).clip(np.nextafter(0, 1), np.nextafter(1, 0))
+    within = values.astype(np.float64).clip(*_NEARLY_0_AND_1)
     odds = np.log(within / (1 - within))
-    if odds[has].min() >= odds[~has].max() or odds[has].max() <= odds[~has].min():
+    own, others = odds.compress(has), odds.compress(~has)
+    if own.min() >= others.max() or own.max() <= others.min():
         return None
     inputs, fitted = np.stack([np.ones_like(odds), odds - odds.mean()]), np.zeros(2)
     for _ in range(_NEWTON_STEPS):
-        chances = (1 + np.tanh(fitted @ inputs / 2)) / 2
+        chances = fitted / 2 @ inputs  # and then, in place, (1 + tanh) / 2
+        np.tanh(chances, out=chances)
+        chances += 1
+        chances *= 0.5
         curvature = (inputs * (chances * (1 - chances))) @ inputs.T + _TINY * np.eye(2)
-        fitted += (step := np.linalg.solve(curvature, inputs @ (has - chances)))
+        fitted += (step := np.linalg.solve(curvature, inputs @ (errors := has - chances)))
         if np.abs(step).max() < 1e-3:  # so that the next would be about a millionth
-            is_known = (np.abs(has - chances)[within != values] < 1e-3).all()
+            is_known = (np.abs(errors[within != values]) < 1e-3).all()
             return float(fitted[1]) if is_known else None
     return None
