@@ -184,6 +184,7 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [Cutting a whole model](cutting.md) | record a real run into a `torch.fx` graph | symbolic tracing; `torch.export` |
 | [Using the result](using-the-result.md) | a `torch.export` program | a state dict; TorchScript |
 | [Comparing with baselines](comparing.md) | DeLong's terms by patient, with two corrections; a rounded file across machines | Wilson's ends joined; 1.96 standard errors; an entry in the log |
+| [The time of `evaluate`](scoring-speed.md) | one sort for each finding, and the same bits | a slope from weighted ties; a merge of two sorts |
 | [Folds, oversampling and tuning](tuning.md) | ranges of each patient's own lot; repeats by a study's own labels; a callback | folds of equal size; balancing anew at every start; a tuner of our own |
 | [Evaluating](evaluating.md) | resampled patients, with a widened interval for shares; a signed entry with coarse numbers | percentiles; resampled studies; pooled predictions |
 | [A model without its run](external-tests.md) | an export that says how its scans are read | preprocessing in the graph |

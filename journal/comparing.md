@@ -90,6 +90,7 @@ The worst was `evaluate`, with its thousand resamples of 36,000 studies. Its int
 The threads save 36 ms a resample, and change no bit. More than two cores were not measured. The sums saved a further
 8 ms, which is within the noise, and changed the slope's last bits. They were reverted (b2752b04 has them). So the gap is narrower,
 and not closed: each patient is still measured alone on one core, to count whom each figure rests on.
+[A later entry](scoring-speed.md) has a profile, and saves another quarter.
 
 ## Across machines
 

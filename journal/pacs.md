@@ -67,6 +67,8 @@ The large run was stopped before that comparison, and before `describe`.
   78 to 96 ms, and a single search 41 to 60 ms. So Orthanc slows as it fills. It used most of the core in the large run.
 - **Accession numbers** cannot be listed, so each costs a search. `describe` of the 200 took 0.4 to 0.6 s by UID, and 1.8 to 2.3 s by accession number. It took
   0.6 to 0.7 s once we no longer asked for a second page after a single result, but the machine's load may have changed too.
+- **Our own listing grows linearly.** We replaced the client with a stand-in in the same process, which answers at once, and fetched no image. With 11,250, 45,000 and 180,000 rows,
+  a new job's listing took 494, 578 and 387 µs of processor time a row, with 0.08 requests a row. A restart after 3% were dropped took 102, 129 and 111 µs, with none. Each ran once.
 
 ## What went wrong
 
@@ -77,7 +79,7 @@ The large run was stopped before that comparison, and before `describe`.
 
 ## What is left
 
-- Only Orthanc was tried. Other servers' manners were played by a relay before it. Nothing was timed over a real link, on several cores, or at 180,000 studies.
+- Only Orthanc was tried. Other servers' manners were played by a relay before it. No real PACS was timed over a real link, on several cores, or at 180,000 studies.
 - A study that still has several series after `dicomweb_only` is refused. No key takes the first or the last, or skips it, and a message lists only 100.
 - One row is one view. A study with several views needs a row for each, by `SOPInstanceUID`. A job whose rows outnumber `network.views` searches for the surplus
   rows at every start.
