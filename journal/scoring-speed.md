@@ -31,7 +31,7 @@ every second finding lacks 15% of its labels. The test has 36,641 studies. The J
 | `evaluate` of a baseline | 119, 143, 168 | 102, 99, 128 |
 | `compare` of two baselines, once | 83 | 84 |
 
-`compare` has only the last change to gain from, which should save it about 4 s. Nearly all its time is the listing, once for each model.
+`compare` has only the last change to gain from, which should save it about 3 s. That did not show in the one run. Nearly all its time is the listing, once for each model.
 
 ## What each change gains
 
