@@ -55,15 +55,39 @@ nothing. If one had, its rebuild failed for good. We had taken that for a limit,
 | The digest of a step's inputs, which a vote has anyway | It shows only a stand-in that has been used, and never a held-out patient. |
 | **The count of dropped patients, hidden in the nonce of each `Join`** | No size or entry changes, and a hospital without drops makes the same nonce as before. |
 
-The nonce's last 8 bytes were a keyed digest. Three of them now mask the count, and the other five also cover it, so a server can neither read it nor change it. A forger's chance has
-grown from one in 2^64 to one in 2^40, for each try at a running hospital. A hospital that hears of a larger count than its own notes that beside its credentials, for all jobs. It then waits, and
-its commands send nothing. Once `drop` has been given again, its rebuild lets the stand-ins in at that same `Join`, and so gives the saved steps again.
+A hospital that hears of a drop that it lacks notes that beside its credentials, for all jobs. It then waits, and its commands send nothing. Once `drop` has been given again, its rebuild
+lets the stand-ins in at that same `Join`, and so gives the saved steps again.
+
+### A count was not enough
+
+The independent check's scenario `restored-drop` broke this first design. A drop of as many *other* patients ended the wait. Their stand-ins were written down at the lost drop's `Join`, for good, so
+even the right drop could no longer rebuild the weights. A whole register of opt-outs failed too, and a hospital might have trained on the forgotten patients again.
+
+| Option | Result |
+|---|---|
+| A longer nonce, from which linear algebra finds the set among thousands | It would take any superset. But a nonce has 16 bytes, and servers of the earlier wire must draw the same facts from a `Join`. |
+| Find the stand-ins from the digest of each step's inputs | It still shows no held-out patient, and none whom no later step would have read. |
+| Let the nonce's proof cover the set | A kit could not tell a drop that it lacks from a forged nonce, so one lying server could stop it for good. |
+| **A tally of the set, with a proof of its own, and a short search** | Built, in `data/tallies.py`. |
+
+The nonce of a hospital with drops has 3 bytes of its turn, 3 random ones, 6 that mask the tally, and 4 of proof. A forger's chance is one in 2^32 for each try. Two copies of one hospital that join at
+the same moment draw the same nonce once in 2^24. A hospital without drops makes the same nonce as in 0.4.0.
+
+The tally is a count and a digest of 32 bits. Lists now keep the time and the order in which their IDs were given, so the first try, with the earliest patients, is right unless a kit was restored. The other tries are:
+
+- any one list, or its beginning, with the earliest patients. So a register that has grown at its end is enough, and one command with the lost IDs always ends the wait;
+- any choice of the ten nearest lists, likewise;
+- any choice of the sixteen nearest patients. So up to eight lost patients and eight later ones may come in any order and grouping.
+
+Those are about 14,000 tries and one for each list, so a wrong set fits less than once in 200,000 searches. A rebuild replaces only the places of the set that it has found, at each `Join` in turn, and the rest at its own.
+It does so before it moves past that `Join`. The first design stored the checkpoint after the `Join` first, and a crash just then would have left the stand-ins out for good.
 
 ## What is left
 
 - A restored kit learns of a drop only from a job that has joined since, as it reads that job's log. A drop between jobs is in no log until the next job begins, and a new job may begin before a
   closed one has been checked. On its way to that `Join`, a rebuild sends the earlier steps again, also those that read the patient.
-- The log has only a count, so to drop as many other patients would also end the wait. If the backup lacks several drops, the rebuild needs them one by one, in their order, and needs the files.
+- Six bytes cannot name many lost patients who are mixed with many later ones. The hospital then waits, and asks for the lost ones in one command. The rebuild needs the files of all whom it must read on its way.
+- With over 65,536 dropped patients, the count in that message is too small by a multiple of that number.
 - Keyed digests of the patient's ID, pictures and labels stay in the credentials. So do the rows in `evaluation/`, until a person deletes them.
 - After a `rewind` to before the drop, the hospital cannot rebuild the steps that read the patient.
 - Only spellings that `patients.digest_of` takes for one ID are matched. `MRN-17` and `17` must both be named.

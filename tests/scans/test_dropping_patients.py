@@ -1,9 +1,13 @@
 """A hospital drops patients in mid-job, deletes their files, and finishes all the same."""
 
+import asyncio
+import collections
 import json
+import random
 import shutil
 import signal
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -11,13 +15,17 @@ from msgspec.structs import replace
 
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Privacy
-from splitledger.data import drops
+from splitledger.data import drops, tallies
 from splitledger.data.opening import counted, open_held
 from splitledger.data.selection import mark_of_patient
 from splitledger.data.stand_ins import StandIns
 from splitledger.errors import BadInputError, DroppedError
+from splitledger.hospital.node import Hospital
+from splitledger.hospital.state import HospitalState
+from splitledger.jobs import drop as command
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.protocol.accounts import Batches
+from splitledger.protocol.entries import Joined
 from splitledger.protocol.signatures import Signer
 from splitledger.storage.files import is_in_use
 from tests.alliance.kits import Kits
@@ -142,16 +150,123 @@ def test_a_later_drop_changes_only_the_batches_that_read_its_studies() -> None:
         assert gone[cut] in before or (read == before).all()
 
 
-def test_a_join_hides_the_count_of_drops_from_all_but_its_hospital() -> None:
+def marks(numbers) -> list[bytes]:
+    return [mark_of_patient(SECRET, f"p-{number}") for number in numbers]
+
+
+def test_a_join_hides_its_drops_from_all_but_its_hospital() -> None:
     own, other, salt = Signer(SECRET, "run"), Signer(b"a guess", "run"), b"s" * 16
-    for count in 0, 1, 256, 70_000:
-        nonce = own.nonce_after(3, b"last", salt, count)
-        assert own.dropped_in(3, b"last", nonce) == count and len(nonce) == 16
-        assert other.dropped_in(3, b"last", nonce) is own.dropped_in(2, b"last", nonce) is None
+    for tally in b"", bytes(6), *(tallies.tally_of(marks(range(n))) for n in (1, 256)):
+        nonce = own.nonce_after(3, b"last", salt, tally)
+        assert own.tally_in(3, b"last", nonce) == tally and len(nonce) == 16
+        assert other.tally_in(3, b"last", nonce) is own.tally_in(2, b"last", nonce) is None
         for bit in range(128):
             forged = (int.from_bytes(nonce) ^ 1 << bit).to_bytes(16)
-            assert own.dropped_in(3, b"last", forged) is None
-        assert len({own.nonce_after(n, b"last", salt, count)[8:11] for n in range(50)}) == 50
+            assert own.tally_in(3, b"last", forged) is None
+        assert len({own.nonce_after(n, b"last", salt, tally)[8:12] for n in range(50)}) == 50
+
+
+BACKED_UP, LOST, LATER = marks(range(50)), marks(range(50, 80)), marks(range(80, 200))
+
+
+@pytest.mark.parametrize(
+    "given",
+    [
+        [LOST[::-1]],
+        [[each] for each in LOST],
+        [BACKED_UP + LOST + LATER],  # a register that has grown at its end
+        [LATER[:40], BACKED_UP + LOST + LATER],
+        [*([each] for each in LATER), LOST],
+        [sorted(LOST + LATER), LOST],
+        [LATER[:30], LOST[20:], LATER[30:60], LOST[:20]],
+        [LOST[:25], sorted(LOST[25:] + LATER[:8])],
+    ],
+)
+def test_the_patients_of_a_join_are_found_among_later_ones(given: list[list[bytes]]) -> None:
+    lists = [BACKED_UP[:20], BACKED_UP[20:], *given]
+    for then in BACKED_UP[:20], BACKED_UP, BACKED_UP + LOST:
+        for since in [], [[each] for each in marks(range(200, 230))]:
+            assert tallies.find(tallies.tally_of(then), lists + since) == set(then)
+
+
+def test_a_few_patients_are_found_in_any_order_and_grouping_and_only_if_all_are_there() -> None:
+    chance = random.Random(0)
+    for _ in range(40):
+        lost, later = LOST[: chance.randint(1, 8)], LATER[: chance.randint(0, 8)]
+        lists = collections.defaultdict[int, list[bytes]](list)
+        for each in chance.sample(lost + later, len(lost + later)):
+            lists[chance.randrange(4)].append(each)
+        tally, given = tallies.tally_of(BACKED_UP + lost), [BACKED_UP, *lists.values()]
+        assert tallies.find(tally, given) == {*BACKED_UP, *lost}
+        swapped = [[LATER[-1] if each == lost[0] else each for each in some] for some in given]
+        assert tallies.find(tally, swapped) is None
+
+
+def test_a_tally_of_more_patients_than_it_can_count_is_found() -> None:
+    chance = random.Random(0)
+    every = [chance.randbytes(16) for _ in range(65_540)]
+    assert tallies.find(tallies.tally_of(every[:-2]), [every]) == {*every[:-2]}
+
+
+def test_a_kit_lacks_a_drop_until_it_has_been_given_those_very_patients(tmp_path: Path) -> None:
+    drops.add(tmp_path, BACKED_UP)
+    drops.note_logged(tmp_path, tallies.tally_of(BACKED_UP + LOST))
+    with mock.patch("time.time_ns", return_value=0):  # a clock that has been set back
+        for given in LATER[:30], sorted(LOST + LATER), LOST:
+            assert "for its first 80 dropped patient(s) again" in drops.lacking_in(tmp_path)
+            drops.add(tmp_path, given)
+    assert not drops.lacking_in(tmp_path) and drops.in_order(tmp_path)[::3] == [BACKED_UP, LOST]
+
+
+def test_drop_lists_known_patients_again_only_for_a_kit_that_lacks_a_drop(tmp_path: Path) -> None:
+    def drop_again(numbers) -> str:
+        return command.drop(kit, [f"p-{number}" for number in numbers], True, 0).lacking
+
+    kit = mock.Mock(credentials=tmp_path, state=tmp_path, mirror=None, scans=None)
+    with (
+        mock.patch.multiple(command, kit_of=lambda _: kit, _jobs_in=lambda _: []),
+        mock.patch.object(command.dropping, "spread_lists", mock.AsyncMock(return_value="")),
+        mock.patch.object(command.Credentials, "secret", return_value=SECRET),
+    ):
+        assert not drop_again(range(199, 49, -1)) and not drop_again(range(50, 80))
+        assert len(drops.lists_in(tmp_path)) == 1
+        drops.note_logged(tmp_path, tallies.tally_of(LOST))
+        assert drop_again(range(50, 79)) and not drop_again(range(50, 80))
+
+
+def test_a_rebuild_lets_others_stand_in_for_one_drop_after_another(tmp_path: Path) -> None:
+    (live := tmp_path / "live").mkdir()
+    site = Site(live)
+    names = [study.name for study in site.join().own.training[:2]]
+    shutil.copytree(site.credentials, backup := tmp_path / "backup")
+    read = []
+    for name in names:
+        drop(site, name)
+        site.open(may_rebuild=True).replace_pending(Batches(24, 24), lambda: KEPT)
+        read.append((drops.patients_in(site.credentials), rows_read(model_of(site))))
+    shutil.rmtree(site.credentials)
+    shutil.copytree(backup, site.credentials)
+    drop(site, *reversed(names))
+    now = site.open(may_rebuild=True)
+    for patients, rows in read:
+        now.replace_pending(Batches(24, 24), lambda: KEPT, now.pending_of(patients))
+        assert rows_read(model_of(site)) == rows
+    assert not now.pending
+
+
+def test_a_rebuild_takes_a_drop_in_before_it_moves_past_that_join() -> None:
+    """If it stopped between the two, it would never hear of that `Join` again."""
+    signer, state, heard = Signer(SECRET, "run"), HospitalState(Batches(2), [], b""), []
+    hospital = mock.AsyncMock(_has_joined=False, _salt=bytes(16), state=state, _ports=mock.Mock())
+    hospital._store = mock.Mock(signer=signer, is_rewound=False, is_checkpoint_due=False)
+    hospital._changed, hospital._is_forged = mock.Mock(), lambda _: False
+    hospital._drop_as_before = lambda joined: Hospital._drop_as_before(hospital, joined)
+    hospital._ports.drop_at = lambda tally: lambda _: heard.append((tally, state.heard))
+    nonce = signer.nonce_after(0, b"", b"s" * 16, tally := tallies.tally_of(LOST))
+    item = mock.Mock(fact=Joined(NAME, 1, nonce, signer.key, 24))
+    with mock.patch.object(HospitalState, "can_follow", return_value=True):
+        asyncio.run(Hospital._hear(hospital, [item]))
+    assert (heard, state.heard) == ([(tally, 0)], 1)
 
 
 @pytest.mark.parametrize("has_mirror", [False, True])
@@ -202,9 +317,18 @@ def test_a_job_outlasts_new_scans_a_drop_and_lost_disks(tmp_path: Path, has_mirr
             kits.start(NAME)
             node, history = kits.processes[NAME], kit.history(NAME)
             submitted = history.read_text().count('"submitted"')
-            wait_until(lambda: "IDs of 2 patient" in kits.said_by(NAME) or node.poll() is not None)
+            words, restarts = "its first 2 dropped patient", "restarts, because"
+            wait_until(lambda: words in kits.said_by(NAME) or node.poll() is not None)
+            earlier = len(kits.said_by(NAME))
+            assert words in splitledger("drop", kit.root, "1007", "1032", status=1).stderr  # others
+            wait_until(
+                lambda: (
+                    words in kits.said_by(NAME)[earlier:].partition(restarts)[2]
+                    or node.poll() is not None
+                )
+            )
             assert node.poll() is None and history.read_text().count('"submitted"') == submitted
-            assert "`splitledger drop` for them" in splitledger("replay", kit.root, status=2).stderr
+            assert words in splitledger("replay", kit.root, status=2).stderr
             splitledger("drop", kit.root, "1005", "1030", "--wait-s", 200)
         for number in "00005", "00030":
             next(scans.glob(f"{number}.*")).unlink()

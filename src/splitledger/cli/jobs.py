@@ -11,7 +11,7 @@ import typer
 
 from splitledger.cli.arguments import AsJson, JobFile, Kit
 from splitledger.config.policy import asked_of_the_sites
-from splitledger.errors import BadInputError, UncheckedError
+from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import numerics
 from splitledger.monitoring.escaping import one_line
 from splitledger.system import extras
@@ -266,8 +266,10 @@ def drop(
             f"Job {name} is unfinished and not running. If it is to go on, keep their files until "
             "it has started, and then run this command again."
         )
+    if done.lacking:
+        raise FatalError(f"Keep their files for now. No job goes on without {done.lacking}.")
     if done.awaited:
-        raise UncheckedError(
+        raise FatalError(
             f"Keep their files for now. Job {done.awaited[0]} has yet to store a checkpoint, for "
             "which it needs the trunk servers and any mirror. Run this command again."
         )

@@ -13,6 +13,7 @@ Start with `opening.py`, which gives a hospital whichever of three kinds its job
                     sides.py remembers which, and fingerprint.py notices a later change.
                     manifest.py fixes a job's list, to which selection.py holds the folder.
                     drops.py has the patients who are dropped, and stand_ins.py fills their places.
+                    tallies.py finds them again from the few bytes that the log has of them.
                     split_columns.py reads a table's splits, which own_splits.py and
                     marked_splits.py check.
                     answers.py and repeats.py refuse labels and rows that could mean two things.

@@ -9,18 +9,20 @@ have read them can never be computed again. So the job's `Replaced` keeps the ho
 of that moment with its credentials, and a rebuild or a replay begins there instead of at the seed.
 Until then the places are *pending*: no new step reads them, but a rebuild still may.
 
-A kit that has gone back to a backup may lack a list. So each `Join` hides in the log how many
-patients had been dropped by then, and a kit that knows of fewer notes that it is *lacking* some.
+A kit that has gone back to a backup may lack a list. So each `Join` hides in the log a tally of the
+patients who had been dropped by then (`tallies.py`). A kit that cannot find those very patients in
+its lists notes that it is *lacking* some.
 """
 
 import contextlib
-from collections.abc import Collection
+import time
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
 
 from splitledger.config.folder import enrolment_of
-from splitledger.data import manifest
+from splitledger.data import manifest, tallies
 from splitledger.data.manifest import Fixed
 from splitledger.errors import BadInputError
 from splitledger.protocol.accounts import Batches
@@ -29,6 +31,11 @@ from splitledger.storage.files import files_in, make_folder
 
 FOLDER, LISTS, REPLACED = "dropped", "dropped-" + 32 * "[0-9a-f]", "studies.replaced"
 _LOGGED = "dropped-by-the-log"  # beside that folder, and for all jobs
+
+
+class _List(msgspec.Struct, frozen=True, order=True):
+    given_ns: int  # which only puts the lists in order, also those that a mirror gives back
+    patients: list[bytes]
 
 
 class Kept(msgspec.Struct, frozen=True):
@@ -53,26 +60,42 @@ def name_of(content: bytes) -> str:
     return f"dropped-{digest(content).hex()}"
 
 
+def in_order(credentials: Path) -> list[list[bytes]]:
+    """Returns each list's patients, in the order in which they were given."""
+    lists = (manifest.read_record(path, _List) for path in lists_in(credentials))
+    return [each.patients for each in sorted(filter(None, lists))]
+
+
 def patients_in(credentials: Path) -> frozenset[bytes]:
-    lists = (manifest.read_record(path, list[bytes]) or () for path in lists_in(credentials))
-    return frozenset[bytes]().union(*lists)
+    return frozenset[bytes]().union(*in_order(credentials))
 
 
-def add(credentials: Path, patients: Collection[bytes]) -> None:
-    folder, listed = make_folder(enrolment_of(credentials) / FOLDER), sorted(patients)
+def add(credentials: Path, patients: Iterable[bytes]) -> None:
+    given_ns = time.time_ns()
+    for path in lists_in(credentials):  # the clock may have been set back
+        with contextlib.suppress(BadInputError):  # a damaged list may yet be mended from its copies
+            if earlier := manifest.read_record(path, _List):
+                given_ns = max(given_ns, earlier.given_ns + 1)
+    folder, listed = make_folder(enrolment_of(credentials) / FOLDER), _List(given_ns, [*patients])
     manifest.write_record(folder / name_of(manifest.encoded(listed)), listed)
 
 
-def note_logged(credentials: Path, count: int) -> None:
-    manifest.write_record(enrolment_of(credentials) / _LOGGED, count)
+def note_logged(credentials: Path, tally: bytes) -> None:
+    manifest.write_record(enrolment_of(credentials) / _LOGGED, tally)
 
 
-def lacking_in(credentials: Path) -> int:
-    """Returns how many more patients some job's log shows to be dropped than the lists name."""
-    logged = None
-    with contextlib.suppress(BadInputError):  # that log will tell of them again
-        logged = manifest.read_record(enrolment_of(credentials) / _LOGGED, int)
-    return max(0, logged - len(patients_in(credentials))) if logged else 0
+def lacking_in(credentials: Path) -> str:
+    """Says what the kit must be given, if some job's log shows a drop that its lists do not."""
+    tally = None
+    with contextlib.suppress(BadInputError):  # that log will tell of it again
+        tally = manifest.read_record(enrolment_of(credentials) / _LOGGED, bytes)
+    if not tally or tallies.find(tally, in_order(credentials)):
+        return ""
+    return (
+        "the IDs of the patients whom this hospital has dropped since the backup that its kit was "
+        f"restored from. Run `splitledger drop` for its first {tallies.count_in(tally):,} dropped "
+        "patient(s) again, in one command and without later ones, or restore a later backup"
+    )
 
 
 def replaced_in(credentials: Path) -> Replaced:

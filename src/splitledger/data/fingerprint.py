@@ -134,14 +134,27 @@ class Fingerprint:
             manifest.write_record(path, listed := self.manifest())
             self._manifest, self.is_listed = listed, True
 
-    def replace_pending(self, saved: Batches, kept: Callable[[], drops.Kept]) -> None:
-        """`saved` must have every batch that can ever be saved with the pending studies."""
-        is_read = any(self._reads(batch, self.pending) for batch in _every(saved))
-        drops.replace(self._path.parent, self.pending, kept() if is_read else None)
-        self.stand_in_for_pending()
-        self.own.delete_dropped_copies()
+    def pending_of(self, patients: frozenset[bytes]) -> frozenset[int]:
+        """Returns those of the pending places that a drop of only these patients would have."""
+        if not (patients and self.pending and self._manifest):
+            return frozenset()
+        if patients >= self.own.selection.patients:
+            return self.pending
+        then, now = self._manifest.places_of(patients), self.manifest().places_of(patients)
+        return self.pending & (then | now)  # as an ID may have been corrected
+
+    def replace_pending(
+        self, saved: Batches, kept: Callable[[], drops.Kept], only: frozenset[int] | None = None
+    ) -> None:
+        """`saved` must have every batch that can ever be saved with the studies that go."""
+        places = self.pending if only is None else only
+        is_read = any(self._reads(batch, places) for batch in _every(saved))
+        drops.replace(self._path.parent, places, kept() if is_read else None)
+        self._stand_ins.replaced |= places
+        self.pending -= places
+        if not self.pending:
+            self.own.delete_dropped_copies()
         self._now = self._kept = forget_names(self._path, self._stand_ins.replaced) or self._now
-        self.pending = frozenset()
 
     def stand_in_for_pending(self) -> None:
         self._stand_ins.replaced |= self.pending

@@ -16,7 +16,7 @@ import msgspec
 
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import FAILING_APART_S, LOOK_S, MIRROR_EVERY_S
-from splitledger.data import drops
+from splitledger.data import drops, tallies
 from splitledger.errors import BadInputError, StartAgainError
 from splitledger.hospital import rewinds
 from splitledger.hospital.copies import Seals
@@ -65,10 +65,16 @@ async def keep_watching(config: NodeConfig, gate: Gate) -> None:
             await spread_lists(config)  # since the mirror may have been away, or been replaced
 
 
-def require_as_many(credentials: Path, own: int, logged: int) -> None:
-    if logged > own:
-        drops.note_logged(credentials, logged)
+def dropped_by(credentials: Path, gate: Gate, tally: bytes) -> frozenset[bytes]:
+    """Returns the patients with the tally that a `Join` hides. Raises if the kit lacks any."""
+    if not tally:
+        return frozenset()
+    found = tallies.find(tally, drops.in_order(credentials))
+    gate.require_no_new_drop()  # or they may be more than this process has read its studies for
+    if not found:
+        drops.note_logged(credentials, tally)
         raise StartAgainError("the log shows that this kit is from before a drop")
+    return found
 
 
 async def until_none_is_lacking(config: NodeConfig, gate: Gate, waits: Waits) -> None:

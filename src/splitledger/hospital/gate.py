@@ -97,13 +97,7 @@ class Gate:
 
     def lacking_drops(self) -> str:
         """Says what the kit needs before any study may leave, if it has lost a drop."""
-        if not (count := drops.lacking_in(self._own.folder) if self._job.data.findings else 0):
-            return ""
-        return (
-            f"the IDs of {count:,} patient(s) whom this hospital has dropped since the backup that "
-            "its kit was restored from. Run `splitledger drop` for them again, or restore a later "
-            "backup"
-        )
+        return drops.lacking_in(self._own.folder) if self._job.data.findings else ""
 
     def _lists_of_the_dropped(self) -> set[str]:
         """This comes before every message. Without any drop, it needs no file descriptor."""

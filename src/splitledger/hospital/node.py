@@ -121,10 +121,10 @@ class HospitalPorts:
     accept_studies: Callable[[Batches], None] = lambda saved: None
     # If patients were dropped, it is told the same, once a checkpoint has all those batches.
     take_drop: Callable[[Batches], None] | None = None
-    may_drop_early: bool = False  # in a rebuild, as `accept_studies` would have nothing to accept
-    dropped: int = 0  # how many patients its site has dropped, which each `Join` hides
-    # Is told how many its site had dropped by each `Join` in the log. Raises if it lacks any.
-    require_drops: Callable[[int], None] = lambda dropped: None
+    tally: bytes = b""  # of the patients whom its site has dropped, which each `Join` hides
+    # Is told the tally of each earlier `Join`, and raises if its site lacks those drops. If others
+    # have stood in since then for studies that are still pending, it returns their `take_drop`.
+    drop_at: Callable[[bytes], Callable[[Batches], None] | None] = lambda tally: None
     mirror: MirrorFiles | None = None
     job_records: JobRecords | None = None
     # Raises if this batch has a study that has changed, and that is not accepted yet.
@@ -170,7 +170,6 @@ class Hospital:
         self._is_caught_up = False
         self._has_joined = False
         self._take_drop = ports.take_drop  # until it has
-        self._is_drop_due = False  # as an earlier self had taken it in, at the last `Join`
         self._keeps_starts = keeps_starts(job, bool(ports.mirror))
         self._trunk_version = 0  # the newest that it has heard of
         self._open: dict[StepId, tuple[Attempt, asyncio.Task[None]]] = {}
@@ -373,7 +372,7 @@ class Hospital:
         await self._home.propose(join, lambda: self.state.incarnation > last)
 
     def _join_after(self, last: int, its_nonce: bytes) -> Join:
-        nonce = self._store.signer.nonce_after(last, its_nonce, self._salt, self._ports.dropped)
+        nonce = self._store.signer.nonce_after(last, its_nonce, self._salt, self._ports.tally)
         voucher, studies = (None, 0) if last else (self._voucher, self._job.studies_of(self._name))
         left_open, has_mirror = self._history.left_open(last), bool(self._ports.mirror)
         return self._store.signer.signed(
@@ -381,9 +380,9 @@ class Hospital:
         )
 
     def _note_joined(self, joined: Joined) -> None:
-        signer, own_count = self._store.signer, self._ports.dropped
-        dropped = signer.dropped_in(self.state.incarnation, self.state.nonce, joined.nonce)
-        if self._has_joined and dropped is not None:
+        signer, last = self._store.signer, (self.state.incarnation, self.state.nonce)
+        tally = signer.tally_in(*last, joined.nonce)
+        if self._has_joined and tally is not None:
             if bytes(_TURN_BYTES) < joined.nonce[:_TURN_BYTES] < self._salt[:_TURN_BYTES]:
                 raise FencedError(
                     "An older copy of this hospital has joined, and is about to stop."
@@ -397,15 +396,27 @@ class Hospital:
         self._store.require_own_key(joined.key)
         self._ports.note_joined()
         self._require_own_count(joined.studies)
-        self._ports.require_drops(dropped or 0)
         self.state.key, self.state.studies = joined.key, joined.studies
         # A checkpoint from before its first `Join` may have been made with another count.
         self.state.batches.recount(self._job.steps_of(self._name))
         self.state.incarnation, self.state.sequence = joined.incarnation, 0
         self.state.nonce = joined.nonce
-        is_own = dropped is not None and joined.nonce[:8] == self._salt[:8]
+        is_own = joined.nonce == signer.nonce_after(*last, self._salt, tally or b"")
         self._has_joined = self._mirror.has_joined = is_own
-        self._is_drop_due = self._ports.may_drop_early and not is_own and dropped == own_count
+
+    async def _drop_as_before(self, joined: Joined) -> None:
+        """The steps after an earlier self's `Join` have read stand-ins for all that it had dropped.
+
+        This comes before it acts on that `Join`, which it thus hears again if it stops meanwhile.
+        """
+        signer, last = self._store.signer, (self.state.incarnation, self.state.nonce)
+        if self._has_joined or not (tally := signer.tally_in(*last, joined.nonce)):
+            return
+        if joined.nonce == signer.nonce_after(*last, self._salt, tally):  # see `_take_part`
+            return
+        if (take := self._ports.drop_at(tally)) and not self._store.is_rewound:
+            await self._checkpoint()
+            take(self.state.batches)
 
     async def _join_again(self) -> int:
         """It had finished, but may have another mirror now, for which no earlier waiver may speak.
@@ -562,6 +573,8 @@ class Hospital:
             if not state.can_follow(item, self._name) or self._is_forged(item):
                 await self._distrust_home()
                 break
+            if isinstance(item.fact, Joined):
+                await self._drop_as_before(item.fact)
             await self._act_on(item)
             state.heard += 1
             state.position, state.chain_hash = item.position, item.chain_hash
@@ -569,10 +582,6 @@ class Hospital:
             if isinstance(item.fact, Marked):
                 await self._checkpoint(item.fact.snapshot)
                 self._parts.note_kept(item.fact.snapshot)
-            elif self._take_drop and self._is_drop_due and not self._store.is_rewound:
-                await self._checkpoint()  # the steps after that `Join` have read stand-ins
-                self._take_drop(state.batches)
-                self._take_drop = None
             elif self._store.is_checkpoint_due:
                 await self._checkpoint()
 

@@ -4,7 +4,7 @@ import functools
 import logging
 import random
 import stat
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
@@ -16,7 +16,7 @@ from splitledger.config.limits import Limits
 from splitledger.config.node import NodeConfig
 from splitledger.config.own_limits import own_limits
 from splitledger.config.policy import Policy, why_unprotected
-from splitledger.data import drops, sides
+from splitledger.data import sides, tallies
 from splitledger.data.opening import (
     as_trained,
     counted,
@@ -222,10 +222,21 @@ async def _take_part(
         later = passes.unawaited() if in_flight == job.in_flight_of(config.name) else None
         model.reading.later = None if is_dropping else later  # or it could hold a dropped study
 
-        def take_drop(saved: Batches) -> None:
+        def take_drop(saved: Batches, only: frozenset[int] | None = None) -> None:
             assert fingerprint
-            fingerprint.replace_pending(saved, lambda: dropping.kept_of(config, records))
-            model.reading.later = later
+            if fingerprint.pending:
+                fingerprint.replace_pending(saved, lambda: dropping.kept_of(config, records), only)
+            if not fingerprint.pending:
+                model.reading.later = later
+            elif fingerprint.pending & fingerprint.own.selection.gone:  # it reads all or none
+                raise NewDropError("This hospital must read its studies again, after a drop.")
+
+        def drop_at(tally: bytes) -> Callable[[Batches], None] | None:
+            assert fingerprint
+            places = fingerprint.pending_of(dropping.dropped_by(credentials.folder, gate, tally))
+            # Otherwise `accept_studies` must come first.
+            is_due = places and fingerprint.is_listed
+            return functools.partial(take_drop, only=places) if is_due else None
 
         with (
             links_of(config, credentials, servers) as network,
@@ -254,10 +265,8 @@ async def _take_part(
                 ports = replace(ports, require_unchanged=fingerprint.require_unchanged)
                 ports = replace(ports, note_judged=note_judged, stamp_of=fingerprint.stamp_of)
                 ports = replace(ports, inputs_of=fingerprint.inputs_of)
-                count = len(drops.patients_in(credentials.folder))
-                as_many = functools.partial(dropping.require_as_many, credentials.folder, count)
-                ports = replace(ports, dropped=count, require_drops=as_many)
-                ports = replace(ports, may_drop_early=fingerprint.is_listed)
+                tally = tallies.tally_of(fingerprint.own.selection.patients)
+                ports = replace(ports, tally=tally, drop_at=drop_at)
             accepted = gate.as_accepted(job)
             hospital = Hospital(
                 config.name, config.run, accepted, terms, model, secret, voucher, ports, policy

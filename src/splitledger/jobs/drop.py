@@ -68,6 +68,7 @@ class Dropped:
     studies: dict[str, tuple[int, int]]  # by job: how many it had to train on, and how many others
     idle: list[str]  # the jobs that are unfinished and not running, and have yet to take it in
     awaited: list[str]  # the running ones that have yet to
+    lacking: str  # what a restored kit must still be given
 
 
 def drop(config: NodeConfig, ids: Sequence[str], anyway: bool, wait_s: float) -> Dropped:
@@ -89,13 +90,15 @@ def drop(config: NodeConfig, ids: Sequence[str], anyway: bool, wait_s: float) ->
     for job in jobs:  # while the files may still be there, from which it was made
         if job.listed and not drops.fixed_in(job.credentials).manifest:
             manifest.write_record(job.credentials / manifest.NAME, job.listed)
-    if new := marks.keys() - earlier:
+    # A kit that lacks a drop may need a list of just those patients, although it knows them all.
+    is_lacking = bool(_lacking_in(own.folder))
+    if new := [mark for mark in marks if is_lacking or mark not in earlier]:
         drops.add(own.folder, new)
     if trouble := asyncio.run(dropping.spread_lists(kit, FAILING_APART_S)):
         log.warning("Warning: the mirror lacks this drop until it works again: %s", trouble)
     for job in jobs:
         _take_if_finished(job)
-    awaited = asyncio.run(_awaited([job for job in jobs if job.was_running], wait_s))
+    awaited = asyncio.run(_awaited([job for job in jobs if job.was_running], own.folder, wait_s))
 
     files = {file for entry in entries if entry.is_of(marks.keys()) for file in entry.files}
     files.update(_files_of([study for studies in present.values() for study in studies]))
@@ -111,6 +114,7 @@ def drop(config: NodeConfig, ids: Sequence[str], anyway: bool, wait_s: float) ->
         studies={job.name: _counts(job.listed, set(marks)) for job in jobs if job.listed},
         idle=[job.name for job in jobs if job.pending and not job.was_running],
         awaited=awaited,
+        lacking=_lacking_in(own.folder),
     )
 
 
@@ -134,6 +138,12 @@ def _dropped_so_far(credentials: Path) -> frozenset[bytes]:
     with contextlib.suppress(BadInputError):
         return drops.patients_in(credentials)
     return frozenset()
+
+
+def _lacking_in(credentials: Path) -> str:
+    with contextlib.suppress(BadInputError):  # likewise
+        return drops.lacking_in(credentials)
+    return ""
 
 
 def _jobs_in(kit: NodeConfig) -> Iterator[_Job]:
@@ -240,9 +250,11 @@ def _take_if_finished(job: _Job) -> None:
                 forget_names(Credentials(job.credentials).studies, pending)
 
 
-async def _awaited(running: list[_Job], wait_s: float) -> list[str]:
+async def _awaited(running: list[_Job], credentials: Path, wait_s: float) -> list[str]:
     until_s = now_s() + wait_s
     while (running := [job for job in running if not await _has_taken(job)]) and now_s() < until_s:
+        if _lacking_in(credentials):  # so no job goes on
+            break
         await asyncio.sleep(LOOK_S)
     return [job.name for job in running]
 

@@ -48,27 +48,30 @@ class Signer:
         return hmac.compare_digest(self._sign(_statement(signed)), signed.signature)
 
     def nonce_after(
-        self, incarnation: int, its_nonce: bytes, salt: bytes, dropped: int = 0
+        self, incarnation: int, its_nonce: bytes, salt: bytes, tally: bytes = b""
     ) -> bytes:
-        """For the next `Join`. The first half is of the salt, and the second signs that half.
+        """For the next `Join`. It begins with a part of the salt, and its end signs that part.
 
         It shows the process that is fenced that a holder of this key has heard of that very
         process. So a server can neither make one up, nor keep an old one for the purpose.
 
-        The second half also hides how many patients the hospital has `dropped`. Only this key can
-        read that, or tell it from none.
+        Between the two, it hides any `tally` of the patients whom the hospital has dropped
+        (`data/tallies.py`). Only this key can read that, or tell it from none.
         """
-        signature = self._sign(encode(("replaces", incarnation, its_nonce, salt[:8])))
-        hidden = int.from_bytes(blake3(signature).digest(3)) ^ dropped
-        proof = blake3(signature + dropped.to_bytes(3).lstrip(b"\0")).digest(8)[3:]
-        return salt[:8] + hidden.to_bytes(3) + proof
+        if not tally:
+            signature = self._sign(encode(("replaces", incarnation, its_nonce, salt[:8])))
+            return salt[:8] + blake3(signature).digest(8)
+        signature = self._sign(encode(("replaces", incarnation, its_nonce, salt[:6])))
+        hidden = int.from_bytes(blake3(signature).digest(6)) ^ int.from_bytes(tally)
+        return salt[:6] + hidden.to_bytes(6) + blake3(signature + tally).digest(4)
 
-    def dropped_in(self, incarnation: int, its_nonce: bytes, nonce: bytes) -> int | None:
+    def tally_in(self, incarnation: int, its_nonce: bytes, nonce: bytes) -> bytes | None:
         """Returns what the next `Join`'s nonce hides, or None unless this key has made it."""
-        with_none = self.nonce_after(incarnation, its_nonce, nonce)
-        dropped = int.from_bytes(nonce[8:11]) ^ int.from_bytes(with_none[8:11])
-        is_own = nonce == self.nonce_after(incarnation, its_nonce, nonce, dropped)
-        return dropped if is_own else None
+        made_with = functools.partial(self.nonce_after, incarnation, its_nonce, nonce)
+        if nonce == made_with(b""):
+            return b""
+        tally = int.from_bytes(nonce[6:12]) ^ int.from_bytes(made_with(bytes(6))[6:12])
+        return tally.to_bytes(6) if nonce == made_with(tally.to_bytes(6)) else None
 
     def voucher(self, certificate: bytes, its_key: ec.EllipticCurvePrivateKey) -> Voucher:
         scheme = ec.ECDSA(hashes.SHA256(), deterministic_signing=True)
