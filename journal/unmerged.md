@@ -4,7 +4,6 @@ These commits are in the history, but their changes are not in the product. To g
 
 | Work | Commits | Its entry there | Why it waits |
 |---|---|---|---|
-| A shorter pause when the ledger renews itself | 75decb3a, 6c3c2346, 0aa88890 | `journal/renewal-pause.md` | It changes how a member reads its log, and neither the whole suite nor a second reader has seen it. Reading takes 0.3 s, not 3.5. |
 | `run` under `start` | 025bbeaf, and the three before it | `journal/one-supervisor.md` | A short job takes a quarter longer, and the source grows. |
 
 ## The main job so far
