@@ -56,7 +56,8 @@ def test_hospitals_and_servers_come_and_go_across_faults_and_a_restart(tmp_path:
             assert ", paused" in await say(cluster, "status")
             await say(cluster, "resume")
             await cluster.operator.until(lambda now: now.saved_by_hospital["hospital-2"] > 0)
-            assert "Paused" in await say(cluster, "pause")
+            async with cluster.nodes["hospital-0"].paused():  # or the run could end meanwhile
+                assert "Paused" in await say(cluster, "pause")
 
     async def shrink() -> None:
         async with launch(job, root) as cluster:
@@ -121,7 +122,7 @@ def test_pruning_says_what_it_costs_and_then_costs_that(tmp_path: Path) -> None:
     async def prune() -> None:
         async with launch(job, root) as cluster:
             await cluster.until_saved(45)
-            await come_to_rest(cluster)
+            at_rest = await come_to_rest(cluster)
             assert "complete snapshot" in await say(cluster, "prune", status=2)
             await say(cluster, "snapshot")
             assert "rebuild from an empty disk: hospital-" in await say(cluster, "prune")
@@ -133,7 +134,7 @@ def test_pruning_says_what_it_costs_and_then_costs_that(tmp_path: Path) -> None:
             await say(cluster, "prune", "--yes")
             await asyncio.to_thread(wait_until, lambda: not oldest_sums())
             await say(cluster, "resume")
-            await cluster.until_saved(cluster.progress.saved + 10)
+            await cluster.until_saved(at_rest.saved + min(10, at_rest.steps_left))
             for name in ("trunk-0", "hospital-0"):
                 async with cluster.nodes[name].down():
                     shutil.rmtree(folder.state(name))
