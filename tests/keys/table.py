@@ -53,7 +53,7 @@ ONE_MODEL = {"network.one_model": True}
 OWN, FROZEN = NPZ | options(own=PARTS), NPZ | rates(0, *PARTS)
 # The rates are so high that some later epoch is worse than an earlier one.
 ERRATIC = NPZ | rates(0.3, *PARTS) | {"epochs": 12, "training.schedule": "constant"}
-EARLIER = NPZ | {"trunk_servers": 1, "event": [{"at": 0.1, "action": "snapshot"}], "epochs": 8}
+EARLIER = NPZ | {"trunk_servers": 1, "epochs": 8}
 CLUSTER = {"studies": [640, 6400]}
 LONG = {"studies": [3_000_000]}
 LINK = STAND_IN | {"pace.target": "hospital-0", "pace.link_mbit_s": 1.0}

@@ -1,5 +1,6 @@
 """Every key of a job file either has its effect or is refused. `table.py` has the rows."""
 
+import asyncio
 import shutil
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -8,9 +9,9 @@ import msgspec
 import pytest
 from msgspec import inspect
 
+from splitledger.cluster.launcher import launch
 from splitledger.config.job import Job
 from splitledger.errors import BadInputError
-from tests.clusters import splitledger
 from tests.keys import effects
 from tests.keys.project import write_keys, write_table
 from tests.keys.table import EARLIER, ROWS, Acts, Refused
@@ -42,6 +43,15 @@ class Stopped(msgspec.Struct):
     said: str
 
 
+async def train_with_an_early_snapshot(home: Path) -> None:
+    """One hospital starts only afterwards, as so small a job could end before an event's order."""
+    async with launch(write_keys(home / "first.toml", EARLIER), home / "earlier") as cluster:
+        async with cluster.nodes["hospital-0"].down():
+            await cluster.until_saved(1)
+            await cluster.operator.snapshot()
+        await cluster.finish()
+
+
 def test_every_key_has_a_row() -> None:
     assert not {*keys_of(Job)} - {row.key for row in ROWS}, "Give these rows in tests/keys/table.py"
 
@@ -49,7 +59,7 @@ def test_every_key_has_a_row() -> None:
 @pytest.mark.parametrize("row", ACTING, ids=lambda row: row.key)
 def test_a_key_has_its_effect(home: Path, row: Acts) -> None:
     if row.key.startswith("start.") and not (home / "earlier").exists():
-        splitledger("run", write_keys(home / "first.toml", EARLIER), "--dir", home / "earlier")
+        asyncio.run(train_with_an_early_snapshot(home))
     write_table(home / "site/labels.csv", **row.columns or {})
     for see in row.seen:
         without = outcome(see, write_keys(home / "job-0.toml", row.given))

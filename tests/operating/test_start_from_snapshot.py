@@ -15,7 +15,8 @@ def test_a_new_run_starts_with_the_weights_of_a_snapshot(tmp_path: Path) -> None
     """The new run learns nothing, so it must end as it began, also where a disk was lost."""
     (old_home := tmp_path / "old").mkdir()
     (new_home := tmp_path / "new").mkdir()
-    old = train(old_home, "studies = [640, 640]\ntrunk_servers = 2", event(0.3, "snapshot"))
+    # Both hospitals have steps left at the snapshot, even if one has trained alone until then.
+    old = train(old_home, "studies = [1280, 1280]\ntrunk_servers = 2", event(0.15, "snapshot"))
     start = '[start]\nrun = "../old/run"\nsnapshot = 0'
     wipe = event(0.5, "wipe", "hospital-0")
     new = train(new_home, "studies = [320, 320, 64]\ntrunk_servers = 2", start, FROZEN, wipe)
