@@ -36,6 +36,7 @@ class Outcome(NamedTuple):
     refused: dict[str, int]
     written: float  # in gradients
     stalest: int
+    remade: int  # blobs that a count of the replicas has set out to copy
 
 
 def on_one_disk(mb_s: float, buffers: int, for_s: int, seed: int = 0, sync_s: float = 0) -> Outcome:
@@ -51,6 +52,7 @@ def on_one_disk(mb_s: float, buffers: int, for_s: int, seed: int = 0, sync_s: fl
     shape = Shape(JOB, CREDITS, 0.0005, 0.01, 0.01, 0, 0, "trunk", constants, tuple("abc"), False)
     world, chance, free_s, chunks = World(seed), random.Random(seed), 0.0, 0
     write, limit_to = FakeBlobFiles.write, groups.Groups.limit_to
+    add_to = placement.Replicas.add_to
 
     async def in_turn(files, draft, chunk, is_last) -> None:
         nonlocal free_s, chunks
@@ -69,6 +71,7 @@ def on_one_disk(mb_s: float, buffers: int, for_s: int, seed: int = 0, sync_s: fl
         mock.patch.object(FakeBlobFiles, "write", in_turn),
         mock.patch.object(groups.Groups, "limit_to", with_buffers),
         mock.patch.object(HospitalHashes, "trunk_gradient_bytes", GRADIENT_BYTES),
+        mock.patch.object(placement.Replicas, "add_to", autospec=True, side_effect=add_to) as adds,
     ):
         alliance = Alliance(world, shape)
         for server in alliance.servers:
@@ -87,7 +90,8 @@ def on_one_disk(mb_s: float, buffers: int, for_s: int, seed: int = 0, sync_s: fl
             alliance.end()
     steps = alliance.oracle.replay.steps
     refused = {what: times for what, times in world.seen.items() if what.startswith("refused")}
-    return Outcome(len(steps), refused, chunks / CHUNKS, max(step.staleness for step in steps))
+    stalest = max(step.staleness for step in steps)
+    return Outcome(len(steps), refused, chunks / CHUNKS, stalest, adds.call_count)
 
 
 if __name__ == "__main__":

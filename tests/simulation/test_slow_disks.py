@@ -28,6 +28,7 @@ def test_a_vit_on_one_disk_has_no_step_refused(buffers: int, most_gradients: flo
     outcome = on_one_disk(mb_s=1000, buffers=buffers, for_s=80)
     assert not outcome.refused and outcome.saved >= 60
     assert outcome.written / outcome.saved <= most_gradients, "where a lone step takes three"
+    assert not outcome.remade, "as a blob that is still being stored has lost no replica"
 
 
 def test_its_steps_outlast_slow_syncs_of_the_logs_on_that_disk() -> None:

@@ -13,6 +13,7 @@ from splitledger.config.node import role_of
 from splitledger.config.timing import (
     ANSWER_S,
     LONGEST_LEASE_S,
+    LOOK_S,
     RETRY_SOON_S,
 )
 from splitledger.monitoring.delays import Pulse
@@ -178,6 +179,7 @@ class TrunkServer(Keeper):
             self._tasks,
             repeats=repeats,
         )
+        self._census.has_large_blobs = self._groups.growing_s > LOOK_S
         if usual_members(job, weights_bytes) > 1:
             attachment.patience_s = _PATIENT_GROUPS * self._groups.growing_s
         self.share_with(open_jobs=1)

@@ -65,6 +65,7 @@ class Census:
 
     def __post_init__(self) -> None:
         self._state = self._archive.state
+        self.has_large_blobs = False  # which a sound disk may take longer to store than both looks
         self._rounds: dict[int, Round] = {}  # by version, so that each is read only once
         # By when a server went missing: the last step that each hospital may then have had open.
         self._left_open: dict[float, list[StepId]] = {}
@@ -148,10 +149,13 @@ class Census:
         short, answers = counted
         machines, staying = self._peers.machines, self._peers.staying
         able, until_s, made = answers.keys() & staying, now_s() + CENSUS_S, 0
+        # A small blob that is still on its way is held up, but a large one would be stored twice.
+        placing = (blob for at in answers.values() for blob in at.placing if self.has_large_blobs)
+        under_way = {blob for blob in placing if blob in short.blobs and self._may_be_named(blob)}
         with contextlib.suppress(DeclinedError):  # the others would find no room either
             for blob, holders in reversed(short.blobs.items()):
                 could_do = machines.are_enough(able | {*holders}, FEWEST_REPLICAS, staying)
-                if could_do and now_s() < until_s:
+                if could_do and blob not in under_way and now_s() < until_s:
                     made += await self._replicas.add_to(blob, holders)
         if made:
             log.info("has made %d replicas again that had too few copies", made)
