@@ -3,6 +3,8 @@
 import asyncio
 from unittest import mock
 
+from splitledger.config.job import Job
+from splitledger.config.training import Training
 from splitledger.protocol.entries import (
     GroupCommit,
     Refuse,
@@ -313,3 +315,14 @@ async def test_a_server_that_cannot_write_has_the_coordinator_propose_its_group(
     await bench.voted(*(steps := [step(n) for n in (1, 2, 3, 4)]))
     await asyncio.sleep(1.5)
     assert bench.proposed == [steps] and server.state.saved == 5 and not bench.proposals.has_open
+
+
+@alone
+async def test_a_group_ends_one_epoch_at_most_if_the_job_keeps_its_best(server: Lone) -> None:
+    """No snapshot can part a group, so the others could never be chosen."""
+    job = Job(studies=(64,), epochs=4, trunk_servers=5, training=Training(keep_best=True))
+    bench = await Bench(server := Lone(server.process, job=job)).begin()
+    await bench.voted(*(steps := [step(n) for n in (1, 2, 3, 4)]))
+    await asyncio.sleep(3)
+    assert [snapshot.epochs for snapshot in server.state.snapshots] == [1, 2]
+    assert bench.proposed == [steps[:2], steps[2:]]

@@ -6,7 +6,8 @@ keep those hospitals' weights. Once the absence is long, the epochs that the abs
 to end would be those epochs only in name. The log then gives the others' epoch to such a snapshot,
 and notes who is *behind*. That epoch counts only if they are retired.
 
-No snapshot can part steps that share a sum, so a group that ends several epochs marks the last.
+No snapshot can part steps that share a sum, so a server puts at most one epoch of a hospital in a
+group. The log would mark only the last of several.
 
 Every hospital answers for each snapshot with a `Score` or with a `NoScore`. Silence says nothing,
 so an epoch is *judged* only once all have answered. Retired hospitals are left out, and so are the

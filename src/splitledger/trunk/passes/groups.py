@@ -210,9 +210,15 @@ class Groups:
         most = 2 if self.repeats and self.repeats.checks_whole_sums else MOST_MEMBERS
         for member in candidates[1:]:
             is_room = len(members) < min(self._round_steps, most)
+            is_room &= not self._has_an_epoch(members, member.step.hospital)
             if is_room and self._state.can_save_together(_saves_of([*members, member])):
                 members.append(member)
         return members
+
+    def _has_an_epoch(self, members: list[Member], hospital: str) -> bool:
+        """No snapshot can part a group, so one that ended two epochs would lose the first."""
+        state, own = self._state, sum(each.step.hospital == hospital for each in members)
+        return state.keeps_best and own * state.batch_size >= state.accounts[hospital].studies
 
     async def _save_together(self, members: list[Member]) -> None:
         leases, began_s = [member.lease for member in members], now_s()
