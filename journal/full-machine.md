@@ -99,7 +99,27 @@ In the first pair the cores waited 513 and 149 s for the host, so only the other
 | replicas' and rounds' threads | 10.9 | 13.9 |
 
 The pumps and passes lost 9 ms, of which about 2 ms probably only moved to the servers' loops, with the sending of replicas. The servers' loops and threads gained 8 ms. This release gives them the timetable and the checks of rounds and passes, and we did not time those apart.
-Nor did we run the commit before these changes in the same turns. An earlier one, 9a268086, had made 117 to 122 steps a second. **The staleness and the longest gap are worse than with 0.4.0,** and we did not trace why.
+Nor did we run the commit before these changes in the same turns. An earlier one, 9a268086, had made 117 to 122 steps a second. **The staleness and the longest gap are worse than with 0.4.0,** and the simulator explains that only in part.
+
+### Where the long gaps fall
+
+We played `tests.simulation.links --cores 32 --share 0.08` with log-normal stages, and listed what had held back each of the longest gaps. Each row is one seed.
+
+| stages, and cores | longest gap, s | gaps of over 1.5 s, among about 7,940 | median staleness |
+|---|---|---|---|
+| a median of 40 ms and a σ of 0.5, on 32 | 1.84 | 13 | 63 |
+| the same on 30, with syncs of 15 ms | 1.77 | 14 | 68 |
+| a mean of 45 ms and a σ of 0.8, on 30, with those syncs | 2.17 | 18 | 68 |
+
+- **In every row the longest gap ended with the last step of one of the three smallest hospitals.** A site's spacing grows as its steps left shrink, so one that is a few steps ahead of the job waits up to `LONGEST_SPACING_S`, which is 2 s.
+  A wait for a credit and a slow step come on top, which would fit the real runs' 2.4, 2.4 and 2.5 s. 0.4.0 had the same cap. But it ranked all sites in one queue, and now a site competes only at its home, so we believe that it gets further ahead.
+- **The next longest are of small sites at a busy home.** Such a site goes first only once it has waited 1.5 s, and then needs one of that server's two credits. With 0.4.0, any server's would do.
+- **Moves of home were not the cause.** None of the 22 longest gaps in either of the first two rows had one. The simulator has no slow first pass, so it cannot rule out the job's start.
+
+So the gap is probably the pace that a small site is meant to keep. A lower cap would shorten it, and let small sites finish earlier, [which costs them accuracy](staleness.md#pace). We changed nothing, as we could measure neither on a full machine.
+
+**The staleness is still untraced.** We gave 0.4.0's simulator the third row's model. Its median staleness was 50 and its gaps were longer than ours, but its job took 69 s, not 52, and hardly longer with a quarter more work for the cores. So something else bound it, and
+the two cannot be compared. Two changes could add staleness: a round now waits for its checker, and a step stops counting against the credits once it lags for one usual step's time, not three.
 
 ## What stands in the way
 

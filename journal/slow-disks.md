@@ -202,6 +202,29 @@ A minute holds only a few of the ViT's rounds, and 0.4.0 might do better with le
 and the servers' logs say mostly that they wait for the optimiser. Rounds had 32 to 35 steps on average. Even full ones of 47 would allow only 5.8 steps a second. The servers wrote 550 to 660 MB/s, where 0.4.0 had the disk write 890 to 1,020.
 We have not tried quicker rounds to prove it, nor traced the longest round of each run.
 
+### Why some steps are staler than the bound
+
+`staleness_steps` is no limit on what is saved. The manual says only that a staler step counts for less, and the log does that. The benchmark counts what the log does. A server holds back the *start* of a step,
+and nothing but the lease bounds how many others are saved before that step is.
+
+`python -m tests.simulation.shared_disk 700 21 120` showed the same as the real runs: 5 of 575 steps were beyond the bound of 144, and the stalest had 255. We split each one's staleness at the moment when its gradient was ready.
+
+| staleness | in versions that its server did not have yet | in no round yet | saved while it waited for its group |
+|---|---|---|---|
+| 145 | 27 | 78 | 40 |
+| 192 | 0 | 38 | 154 |
+| 205 | 39 | 27 | 139 |
+| 216 | 0 | 38 | 178 |
+| 255 | 39 | 27 | 189 |
+
+**The four stalest were consecutive steps of one hospital that had changed its home.** Its steps ran in turn at the old and the new server. A hospital's steps are saved in order, so each waited for the one before it, and then for
+its own server's next group. They took 29 to 38 s, where that hospital's other steps took 4 to 19 s, and it had a gap of 18 s. The other hospitals' longest gaps were 9 to 15 s, as a group takes about 6 s on that disk, and a step may miss one.
+Simulated rounds take no computing. On the real machine a round of 18 to 23 s may have added to this, and we have no log of those runs.
+
+We changed nothing for this. To refuse such a step would waste its pass, and to hold the others back would let one hospital stall them. A hospital could instead finish its steps at the old home before it asks at the new one. We have not tried that.
+
+The replicas that were made again [were a bug](bugs/replicas-were-made-again-on-their-way.md), and the figures above are from before its fix.
+
 ## One path
 
 A lone step from a buffer is now a group of one at its server too: the same loop chooses it, and the next group waits for it. It keeps its own two entries. To drop those would delete no code, as stored jobs
@@ -211,7 +234,6 @@ need `Save` and `Seal`, and would cost the stand-in [two commits in turn for eac
 
 - Shorten the ViT's rounds, and find what makes one of them last 18 to 23 s.
 - Count both networks' steps beyond the bound on staleness, and find why a server suspects a sound one.
-- Find why servers made replicas again in at least five of the ViT's six runs, although no fault was planted.
 - At 100 MB/s for all three servers, a sum takes 30 to 40 s. The coordinator then takes sound servers for stragglers, and 57 steps were refused as `server-lost` beside 128 saved.
 - Larger groups need more steps in flight, and so more staleness. Sums of 16 bits would halve the bytes, and their accuracy is not measured.
 - Deleting a gradient takes about 0.15 s on a file system with `discard`, and the first copy into a buffer takes up to 2 s of page faults.

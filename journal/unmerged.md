@@ -33,7 +33,7 @@ and its longest gap, of 38 s, say nothing of the product's speed.
 
 ## Leads
 
-- On one machine, the longest gap and the staleness are [worse than with 0.4.0](full-machine.md#compared-with-040), and nobody has traced why.
+- On one machine, the longest gap and the staleness are [worse than with 0.4.0](full-machine.md#compared-with-040). The simulator [points to the pace of small hospitals](full-machine.md#where-the-long-gaps-fall) for the gap, and nobody has traced the staleness.
 - The drill of a long job [keeps 85 of its 87 rows](promises.md), and has not been played since its last changes. Most other scenarios, the mutants and the drills have not run on this release's code.
-- `evaluate` takes 111 s for 180,000 studies.
+- `evaluate` [still takes about 100 s of processor time](scoring-speed.md) for 180,000 studies.
 - `test_a_cut_between_two_zones_costs_little_at_hospitals_on_thin_links` passes with its seed, but 4 of 12 seeds exceed 5 s.

@@ -13,7 +13,7 @@ from splitledger.protocol.steps import Blob, StepId, digest
 from splitledger.trunk.replicas import repair
 from splitledger.trunk.replicas.census import Census
 from splitledger.trunk.replicas.placement import Replicas
-from tests.simulation.disk import Harm
+from tests.simulation.disk import FakeBlobFiles, Harm
 from tests.simulation.machines import Alliance, Machine
 from tests.simulation.outsiders import Operator
 from tests.simulation.test_lost_servers import training_on
@@ -48,6 +48,22 @@ def test_a_job_that_trains_is_whole_at_every_count() -> None:
         run_for(alliance, 1)
         statuses = [status_at(alliance, server) for server in alliance.servers]
         assert [(each.whole, each.shortfall) for each in statuses] == [(True, "")] * 3
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a store outlasts a count's two looks"
+)
+def test_so_is_one_whose_blobs_take_seconds_to_store(monkeypatch: pytest.MonkeyPatch) -> None:
+    write = FakeBlobFiles.write
+
+    async def slowly(*given) -> None:
+        await asyncio.sleep(2)
+        await write(*given)
+
+    with training_on(*"abc", lease_s=30) as alliance:
+        monkeypatch.setattr(FakeBlobFiles, "write", slowly)
+        run_for(alliance, 3)
+        assert all(status_at(alliance, server).whole for server in alliance.servers)
 
 
 def test_a_job_that_gains_zones_is_whole_only_once_its_replicas_have_moved() -> None:
