@@ -6,6 +6,7 @@ import json
 import random
 import shutil
 import signal
+import time
 from pathlib import Path
 from unittest import mock
 
@@ -29,7 +30,7 @@ from splitledger.protocol.entries import Joined
 from splitledger.protocol.signatures import Signer
 from splitledger.storage.files import is_in_use
 from tests.alliance.kits import Kits
-from tests.clusters import signal_group, splitledger, wait_until
+from tests.clusters import Run, signal_group, splitledger, wait_until
 from tests.scans import test_growing_folders
 from tests.scans.sites import make_scans
 from tests.scans.test_growing_folders import NAME, SECRET, Site
@@ -314,9 +315,9 @@ def test_a_job_outlasts_new_scans_a_drop_and_lost_disks(tmp_path: Path, has_mirr
             kits.until_more_saved(NAME, 12)
             lose_the_state_disk()
             lose_the_credentials_too()
+            restored_s = time.time()
             kits.start(NAME)
-            node, history = kits.processes[NAME], kit.history(NAME)
-            submitted = history.read_text().count('"submitted"')
+            node = kits.processes[NAME]
             words, restarts = "its first 2 dropped patient", "restarts, because"
             wait_until(lambda: words in kits.said_by(NAME) or node.poll() is not None)
             earlier = len(kits.said_by(NAME))
@@ -327,7 +328,9 @@ def test_a_job_outlasts_new_scans_a_drop_and_lost_disks(tmp_path: Path, has_mirr
                     or node.poll() is not None
                 )
             )
-            assert node.poll() is None and history.read_text().count('"submitted"') == submitted
+            assert node.poll() is None
+            # By time, as a start writes the lines that the killed process had only synced.
+            assert all(line["time"] < restored_s for line in Run(kit).history(NAME, "submitted"))
             assert words in splitledger("replay", kit.root, status=2).stderr
             splitledger("drop", kit.root, "1005", "1030", "--wait-s", 200)
         for number in "00005", "00030":
