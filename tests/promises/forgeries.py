@@ -362,7 +362,7 @@ def a_drop_shortens_a_batch(record, job):
 
 @breaks("M5")
 def replay_hides_what_a_drop_leaves_out(record, job):
-    job["dropped"].append("hospital-0")
+    job["replay"]["err"] = job["replay"]["err"].replace("not checked: ", "", 1)
 
 
 def erring(record):
