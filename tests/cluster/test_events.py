@@ -26,13 +26,14 @@ DRILLS = EXAMPLES / "drills"
 
 
 def test_kills_pauses_and_snapshots(tmp_path: Path) -> None:
+    """The first kills are over within the election, so before the blackout on any machine."""
     run = train(
         tmp_path,
         "studies = [800, 800]",
         event(0, "snapshot"),
-        event(0.2, "kill", "leader", for_s=1),
+        event(0.2, "kill", "leader", for_s=0.3),
         event(0.2, "pause", "trunk-1", for_s=3),
-        event(0.2, "kill", "trunk-1", for_s=1),  # and so it starts again into a pause
+        event(0.2, "kill", "trunk-1", for_s=0.3),  # and so it starts again into a pause
         event(0.4, "snapshot"),
         event(0.6, "kill", "*", for_s=1),
         event(1, "kill", "trunk-2", for_s=900),
