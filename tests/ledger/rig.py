@@ -208,9 +208,10 @@ class Rig:
         async with asyncio.timeout(180), self._gateways() as members:
             while True:
                 for name, member in zip(MEMBERS, members, strict=True):
-                    status = await member.status()
-                    if status.leader == status.header.member_id:
-                        return name
+                    with contextlib.suppress(MemberError):  # it is starting another etcd
+                        status = await member.status()
+                        if status.leader == status.header.member_id:
+                            return name
 
     @contextlib.asynccontextmanager
     async def _gateways(self) -> AsyncIterator[list[Gateway]]:

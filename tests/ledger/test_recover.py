@@ -77,6 +77,10 @@ def recover(kits: Kits, *options: str, status: int = 0) -> str:
     return done.stdout + done.stderr
 
 
+def until_none_serves(kits: Kits) -> None:
+    wait_until(lambda: all(each and not each["ready"] for each in kits.status().values()))
+
+
 def votes(kits: Kits) -> dict[str, int]:
     return {name: kits.said_by(name).count(": voting") for name in kits.job.members}
 
@@ -97,7 +101,7 @@ def test_a_spoilt_ledger_is_replaced_with_nothing_lost(kits: Kits, kinds: list[s
     for kind in kinds:
         before = votes(kits)
         asyncio.run(write_astray(kind))
-        wait_until(lambda: not any(each["ready"] for each in kits.status().values()))
+        until_none_serves(kits)
         assert "The ledger is recovered" in recover(kits)
         until_all_vote_again(kits, before)
         kits.until_more_saved(HOSPITAL)
@@ -175,7 +179,7 @@ def test_a_ledger_that_is_only_down_is_left_alone(kits: Kits) -> None:
     """Its members may hold steps that were reported by a server whose disk has since been lost."""
     until_all_serve(kits)
     kill(kits, *kits.job.members[:2])
-    wait_until(lambda: not any(each["ready"] for each in kits.status().values()))
+    until_none_serves(kits)
     refusal = recover(kits, status=1)
     assert "nothing has changed" in refusal and "ledger-3 waits for ledger-0 or ledger-1" in refusal
     kits.start(*kits.job.members[:2])
@@ -215,7 +219,7 @@ def test_a_recovery_that_is_killed_loses_nothing_when_the_old_ledger_returns(kit
         state(kits, name).rename(kits.home / name)
     kits.start(*members)
     wait_until(lambda: all(AWAITED_RECOVERY in kits.waiting(name) for name in members))
-    wait_until(lambda: not any(each["ready"] for each in kits.status().values()))
+    until_none_serves(kits)
     with subprocess.Popen([*SPLITLEDGER, "recover", kits.root]) as command:
         wait_until(lambda: any(kits.credentials(s).generation.exists() for s in kits.job.servers))
         command.kill()

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import random
 import signal
 from pathlib import Path
 from unittest import mock
@@ -51,10 +52,11 @@ async def test_two_members_with_a_slow_link_take_the_lead_ever_less_often(_: Lon
         syncs = mock.AsyncMock(return_value=Syncs(0, 0))
         return mock.Mock(status=status, syncs=syncs, hand_over=hand_over)
 
-    for own in range(1, 5):
-        members = {str(other): gateway(own, other) for other in range(1, 5)}
-        await started(keep_relieving(str(own), members, lambda own=own: way_s(own, leaders[-1])))
-    await asyncio.sleep(600)
+    with mock.patch.object(slow_leader, "random", random.Random(0)):
+        for own in range(1, 5):
+            members = {str(other): gateway(own, other) for other in range(1, 5)}
+            await started(keep_relieving(str(own), members, lambda o=own: way_s(o, leaders[-1])))
+        await asyncio.sleep(600)
     assert taken_s and sum(at_s > now_s() - 200 for at_s in taken_s) <= 2
 
 
