@@ -1,0 +1,48 @@
+# The figures of release 0.5
+
+This file has every run behind [the manual's figures](../docs/reference/measurements.md) for one machine. Each section had a fresh virtual machine with 32 cores and no other work,
+on which `make install` had built the code. "Withheld" is the processor time that the machine's host kept for other work, added up over the cores.
+
+## Beside the first working version and other frameworks
+
+We ran commit 1f71acb0 on an AMD EPYC without AVX-512 (Zen 3), with OpenSSL 3.6.5. The job was the main job in small: 40 hospitals, 16 trunk servers and 5,000 steps.
+The contestants took three turns in this order: `flare`, `flower:tls`, `flower`, `torch-rpc`, `bare`, `unsplit`, the first working version, `splitledger` and `thin`.
+[The benchmarks' guide](../benchmarks/README.md#compare-speeds-on-one-machine) says what each one is.
+
+```sh
+python -m benchmarks NAME --steps 5000 --seconds 12 --repeats 1
+```
+
+The first working version was a copy of 61d4055, named as `splitledger:FOLDER`. It had the newer commit's Python packages and OpenSSL.
+In the first turn, the host withheld 185 s from `flare`, 540 s from `flower:tls` and 20 s from `flower`. It withheld at most 4 s from any other run.
+
+| each turn | steady steps a second | CPU ms a step | splitledger's speed divided by it |
+|---|---|---|---|
+| **splitledger** | **139.5, 150.2, 149.5** | 201, 189, 191 | |
+| the first working version | 100.5, 105.1, 107.4 | 266, 260, 254 | 1.39, 1.43, 1.39 |
+| NVIDIA FLARE 2.9, with mutual TLS | 107.2, 118.1, 120.3 | 259, 263, 258 | 1.30, 1.27, 1.24 |
+| Flower 1.42, with TLS | 43.0, 50.6, 50.0 | 580, 618, 597 | 3.25, 2.97, 2.99 |
+| Flower 1.42, without TLS | 53.4, 53.9, 55.9 | 554, 574, 545 | 2.61, 2.79, 2.67 |
+| torch RPC, without TLS | 244.3, 254.5, 249.1 | 123, 120, 122 | 0.57, 0.59, 0.60 |
+| `bare`: our sockets and rounds, without transactions | 204.0, 234.6, 219.2 | 144, 132, 138 | 0.68, 0.64, 0.68 |
+| `unsplit`: plain PyTorch, which sends nothing | 340.0, 343.9, 342.3 | 93, 91, 93 | 0.41, 0.44, 0.44 |
+| `thin`: splitledger with `cut_kib = 32` | 147.5, 149.0, 151.9 | 192, 187, 189 | 0.95, 1.01, 0.98 |
+
+**torch RPC is 1.7 times as quick as splitledger.** It has no TLS. Like FLARE and Flower, it stores nothing and shares no trunk here. The first turn's ratios to FLARE and Flower flatter us, as the host was busy.
+Every reference's loss fell, from 0.18 to 0.26 in its first fifth to 0.12 to 0.18 in its last.
+
+The three versions of splitledger each trained a whole epoch. No step was refused, and `verify` passed each time. We did not replay these runs.
+
+| each turn | 61d4055 | 1f71acb0 | 1f71acb0, `thin` |
+|---|---|---|---|
+| steps a second over the whole job | 96.3, 97.8, 102.5 | 120.5, 129.4, 127.8 | 129.1, 131.6, 133.9 |
+| longest gap at a hospital, s | 4.2, 7.4, 3.2 | 2.4, 2.0, 2.3 | 2.0, 1.8, 2.5 |
+| median staleness | 100, 95, 100 | 74, 73, 74 | 75, 75, 77 |
+| highest staleness | 254, 235, 251 | 140, 134, 140 | 129, 130, 127 |
+| a step's median time, s | 1.04, 1.00, 0.97 | 0.81, 0.75, 0.76 | 0.76, 0.75, 0.74 |
+| its 99th percentile, s | 4.6, 4.9, 4.1 | 4.5, 4.3, 4.2 | 4.4, 4.3, 4.3 |
+| MiB over loopback a step | 35.9 | 35.6 | 5.3 |
+| peak memory of a trunk server, MiB | 481, 483, 489 | 700, 699, 860 | 656, 720, 701 |
+
+**Over the whole job, splitledger is 1.25, 1.32 and 1.25 times as quick as the first working version.** A trunk server needs 1.4 to 1.8 times the memory.
+On one machine the narrow cut gains almost nothing. It moves a seventh of the bytes, but a step takes as much processor time as before. We did not trace where that time goes.
