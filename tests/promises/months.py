@@ -38,14 +38,19 @@ def saves(rig, promise, name, when, steps=5, job="first"):
 
 def waits_for(rig, promise, name, words):
     """The hospital says that it waits for that, and has begun no step since it was started."""
-    submitted = len(submissions(rig, name))
+    started = float(last_life(rig, name).split()[1])
+
+    def count_begun():
+        """By time, as a start also writes the lines that the killed process had only synced."""
+        return sum(line["time"] > started for line in submissions(rig, name))
+
     rig.wait_for(
         promise,
         f"{name} to wait for `{words}`",
-        lambda: words in last_life(rig, name) or len(submissions(rig, name)) > submitted,
+        lambda: words in last_life(rig, name) or count_begun(),
     )
     time.sleep(3)
-    begun = len(submissions(rig, name)) - submitted
+    begun = count_begun()
     rig.see(promise, not begun, f"{name} has begun {begun} steps, and not waited for `{words}`")
 
 
