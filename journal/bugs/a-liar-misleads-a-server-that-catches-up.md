@@ -37,4 +37,4 @@ These trials showed a worse hole, which is fixed. A restored hospital waited for
 liar and the misled servers outvoted it. A server now tells a hospital whose copy differs all that hospital's own answers, with or without
 the ledger. The hospital knows its own seal, so one honest server is enough. `tests/installation/test_withdrawals.py` shows that.
 
-**Test.** `tests/installation/test_scribe.py` has each case. `test_nor_is_a_liar_believed_that_has_erased_the_true_signs_from_the_ledger` is expected to fail.
+**Test.** `tests/installation/test_queue_follower.py` has each case. `test_nor_is_a_liar_believed_that_has_erased_the_true_signs_from_the_ledger` is expected to fail.

@@ -19,7 +19,10 @@ not measured on real processes. Three strikes at one server, before the fixes, k
 
 The simulator shows the loss once heartbeats queue behind payloads. With the coordinator's zone thin, eight seeds had gaps of 2.8 to 6.6 s, and the worst
 kept 39% of the speed. We guessed that the coordinator's thin neighbour delays the election, and let servers of other zones stand first. That failed: the
-gaps were again 2.8 to 6.6 s, as a server of another zone had won every election anyway. `tests/simulation/test_thin_servers.py` has the case, which is expected to fail.
+gaps were again 2.8 to 6.6 s, as a server of another zone had won every election anyway.
+
+[Echoes](../echoes.md) have since ended that in the simulator: none of 300 scenes with two thin servers has a gap over 4.8 s, and the case in
+`tests/simulation/test_thin_servers.py` passes. So this is no longer a known issue. The strikes at a whole zone of real processes were not repeated.
 
 **Test.** `tests/trunk/test_timed_transfers.py`. In `tests/protocol/test_stragglers.py`,
 `test_a_coordinator_is_not_blamed_for_a_thin_zone_that_only_it_sends_to` and

@@ -1,4 +1,4 @@
-# A tiny protected site predicted a finding that it had never labelled
+# A tiny protected site predicted a finding that it had never labelled (open in part)
 
 **Found by** an independent test of researchers' interfaces.
 

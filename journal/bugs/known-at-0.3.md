@@ -85,12 +85,12 @@ The journal, the docs and the tests of release 0.3.0 already knew or suspected t
 | A mended hospital fails its job | [Fixed](a-mended-hospital-fails-a-paused-job.md) |
 | A running hospital is retired | [Fixed](a-running-hospital-was-retired-as-absent.md) |
 | A thin link at the leader | [Fixed](a-thin-link-at-the-leader.md) |
-| Thin links at servers | [Open](a-thin-zone-was-found-late.md), with three causes fixed |
+| Thin links at servers | [Fixed](a-thin-zone-was-found-late.md), as far as the simulator shows |
 | Limits of time broke under overload | They broke again under overload, and [all held](../promises.md) in 0.4.0 at loads of up to 33 on 32 cores |
 | A proxy that queues | [Fixed](a-proxy-that-queues.md) |
 | Slow hospitals add up with one or two steps | [Open](slow-hospitals-add-up-at-servers-of-one-room.md) |
 | They add up with nine steps | [Fixed](slow-downloads-crowd-out-the-workspaces.md) |
-| Gaps of 5.5 s on separate machines | Not measured again, for want of separate machines. Both came before [the rules for slow nodes](../slow-nodes.md). The calm one fits [a thin link at two servers](a-thin-zone-was-found-late.md), which is open. |
+| Gaps of 5.5 s on separate machines | Not measured again, for want of separate machines. Both came before [the rules for slow nodes](../slow-nodes.md). The calm one fits [a thin link at two servers](a-thin-zone-was-found-late.md). |
 | A lone server starves slow hospitals | [Open](the-last-server-of-one-step-starves-slow-sites.md) |
 | A slow hospital misses its turns | [Fixed](a-slow-site-avoided-its-only-server.md) |
 | An older copy stops the newer | [Fixed](an-older-copy-stopped-the-newer.md) |

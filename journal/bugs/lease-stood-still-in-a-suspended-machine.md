@@ -1,4 +1,4 @@
-# A lease stood still while its server's virtual machine was suspended
+# A lease stood still while its server's virtual machine was suspended (open in part)
 
 **How it showed.** With a lease of 4 s, 11 steps were saved 13 to 23 s after their activations had left, by the time of
 day. The machine had stood still, and only its time of day had made up for that.

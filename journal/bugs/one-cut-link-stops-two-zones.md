@@ -1,4 +1,4 @@
-# With servers in two zones, one cut link stopped all training
+# With servers in two zones, one cut link stopped all training (open in part)
 
 **Who found it.** An independent test of the step protocol.
 
@@ -16,8 +16,9 @@ servers silent for `silence_s`, and dialled anew, presumably because their own l
 We tried giving the hospital's feed the longer patience that a step has on a thin link. The gaps were then 5, 5, 5 and 6 s, so we did not keep that.
 In the simulator, such hospitals have gaps of 3.5 to 4.7 s without a cut, and 4.8 to 6 s with one.
 A new detour also ended the writes of replicas that were under way, and their steps were refused. Those now go on by the detour. With 12 seeds, that lowered the
-mean gap from 4.9 to 4.6 s and the longest from 6.1 to 5.6 s. Four seeds are still over 5 s, but not the one that `tests/simulation/test_thin_servers.py` plays.
+mean gap from 4.9 to 4.6 s and the longest from 6.1 to 5.6 s. Four seeds were still over 5 s. With the code of 0.5.0, two of the seeds 1 to 11 are, at 5.6 and 6.1 s.
 
 **Test.** `test_any_one_cut_link_costs_little` in `tests/simulation/test_cut_links.py`, and `tests/contracts/test_tunnels.py`.
+`test_so_it_does_with_any_seed` in `tests/simulation/test_thin_servers.py` is expected to fail.
 
 **Cost.** Two new kinds of message. The design's page has the rest.

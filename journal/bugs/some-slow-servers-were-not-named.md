@@ -1,4 +1,4 @@
-# Some slow servers were not named
+# Some slow servers were not named (open in part)
 
 **Who found it.** The work on slow nodes, which suspected it.
 
@@ -18,7 +18,7 @@ to the tenth second, and 85% or more over half a minute. With a server that comp
 81% or more. Since [homes](../one-credit.md), they keep 80% or more beside that server from the fifth second, with eight seeds. A ledger's leader that is cut from one server is not slow, and the table of cut links shows that it costs little.
 
 **Test.** `test_a_server_that_computes_slowly_but_wakes_on_time_is_named` and
-`test_a_server_whose_link_is_thin_only_towards_the_hospitals_is_named` in `tests/simulation/test_slow_nodes.py`. The lost speed is
+`test_a_server_whose_link_is_thin_only_towards_the_hospitals_is_named` in `tests/simulation/test_slow_nodes.py`. The case in which the hospitals use no other server is expected to fail. The lost speed is
 in `tests/simulation/test_thin_servers.py`.
 
 **Cost.** A server that has recovered stays named until it has computed two passes, or for a minute.

@@ -1,4 +1,4 @@
-# A run with `[start]` was scored on patients that its weights were trained on
+# A run with `[start]` was scored on patients that its weights were trained on (open in part)
 
 **How it showed.** One study was added to 1,000, and training went on with `[start]`. 93 of the 100 held-out patients
 had been trained on, and random labels scored an AUROC of 0.999.

@@ -1,4 +1,4 @@
-# The console stated false things
+# The console stated false things (open in part)
 
 **Who found it.** An independent test of release 0.4.0 in a real browser, with three servers and four hospitals on one machine.
 
@@ -20,7 +20,8 @@
 
 **What we could not reproduce.** We saw neither the red bars without a fault nor the frozen page on real nodes. For each we found a way in
 which it can happen, and the tests play that. If all four members are killed at once, they are still "leaderless" for up to 8 s, because a
-server cannot then tell them from members that have stopped their etcd.
+server cannot then tell them from members that have stopped their etcd. `test_nor_are_four_that_were_killed_at_once` in
+`tests/console/test_verdicts.py` is expected to fail.
 
 **Test.** `tests/console/test_time_left.py` and `tests/console/test_only_what_is_known.py` use made-up histories. `tests/console/test_live.py` keeps a
 page open to the end of a real run, and `tests/console/test_later_jobs_and_resumes.py` interrupts one.

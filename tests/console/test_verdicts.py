@@ -155,6 +155,14 @@ def test_a_member_that_was_just_killed_is_not_called_leaderless(others: str) -> 
     assert sightings.surroundings(answering, 100).members == answering
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="They may only have stopped etcd.")
+def test_nor_are_four_that_were_killed_at_once() -> None:
+    sightings = Sightings()
+    for name in JOB.members:
+        sightings.note(name, (0, 4), 95)
+    assert not sightings.surroundings({}, 100).members
+
+
 def test_no_firewall_is_blamed_for_a_node_of_this_machine_that_is_starting() -> None:
     with socket.socket() as unopened:
         unopened.bind(("127.0.0.1", 0))

@@ -22,6 +22,7 @@ from splitledger.jobs import folders
 from splitledger.jobs import site as sites
 from splitledger.jobs.duties import Duty
 from splitledger.jobs.folders import folder_of, is_mirrored, lay_out
+from splitledger.jobs.models import Models
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import encode
 from splitledger.protocol.notices import Inheritance, Offer, Plan
@@ -346,3 +347,26 @@ def test_an_empty_record_never_replaces_the_mirrors(node: Lonely, has_joined: bo
         assert record.read_bytes() == JOB_RECORDS["start.sides"] and await is_mirrored(
             node.copy, heir
         )
+
+
+REMADE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A plan has the log's digest."
+)
+
+
+@pytest.mark.parametrize("weights", [b"part", pytest.param(b"remade", marks=REMADE)])
+def test_a_job_starts_from_a_part_that_was_rebuilt_past_a_wrong_step(node: Lonely, weights) -> None:
+    @played
+    async def _() -> None:
+        config = lay_out(node.copy, await node.hears_it_end(node.first, "", (SITE,)))
+        make_folder(Path(config.state))
+        own, filed = (private_digest(node.copy.credentials.secret(), e) for e in (weights, b"part"))
+        remade = {0: filed} if own != filed else {}
+        state = HospitalState(Batches(2), [weights], b"", parts={0: own}, remade=remade)
+        async with records_of(config, Waits()) as records:
+            await records.write([("checkpoint", 0, encode(state))])
+        make_folder((path := part_path(Path(config.state), 0)).parent)
+        path.write_bytes(weights)
+
+        heir = await heir_of(node, node.first, has_finished=False)
+        assert await Models(node.copy, with_mirror=False).hand_to(heir, needs_record=False)

@@ -120,10 +120,20 @@ def test_any_two_servers_on_thin_links_cost_little(monkeypatch, thin: str, seed:
         require_little_cost(alliance, [])
 
 
-def test_a_cut_between_two_zones_costs_little_at_hospitals_on_thin_links(monkeypatch) -> None:
-    with training("aab", in_flight=4) as alliance:
-        make_thin(monkeypatch, [each.name for each in alliance.hospitals], 0, mbit_s=0.4)
+def require_a_short_gap_on_thin_links(seed: int) -> None:
+    with pytest.MonkeyPatch.context() as patch, training("aab", seed=seed, in_flight=4) as alliance:
+        make_thin(patch, [each.name for each in alliance.hospitals], 0, mbit_s=0.4)
         speed(alliance, 10)
         cut(alliance, between(["trunk-0"], ["trunk-2"]))
         cut_s = alliance.world.now_s
         assert gap_s(alliance, cut_s - 3, cut_s + 15) <= PROMISED_GAP_S
+
+
+def test_a_cut_between_two_zones_costs_little_at_hospitals_on_thin_links() -> None:
+    require_a_short_gap_on_thin_links(seed=0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="about one seed in six is over")
+def test_so_it_does_with_any_seed() -> None:
+    for seed in range(1, 60):
+        require_a_short_gap_on_thin_links(seed)
