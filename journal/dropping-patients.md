@@ -71,7 +71,8 @@ even the right drop could no longer rebuild the weights. A whole register of opt
 | **A tally of the set, with a proof of its own, and a short search** | Built, in `data/tallies.py`. |
 
 The nonce of a hospital with drops has 3 bytes of its turn, 3 random ones, 6 that mask the tally, and 4 of proof. A forger's chance is one in 2^32 for each try. Two copies of one hospital that join at
-the same moment draw the same nonce once in 2^24. A hospital without drops makes the same nonce as in 0.4.0.
+the same moment draw the same nonce once in 2^24. A hospital without drops makes a nonce of the same form as in 0.4.0. At first, two `Join`s of one such process had eight bytes in common,
+against six with drops. A server that made it ask twice could thus tell whether it had ever dropped a patient. So those two bytes now vary in both cases.
 
 The tally is a count and a digest of 32 bits. Lists now keep the time and the order in which their IDs were given, so the first try, with the earliest patients, is right unless a kit was restored. The other tries are:
 

@@ -165,6 +165,10 @@ def test_a_join_hides_its_drops_from_all_but_its_hospital() -> None:
             forged = (int.from_bytes(nonce) ^ 1 << bit).to_bytes(16)
             assert own.tally_in(3, b"last", forged) is None
         assert len({own.nonce_after(n, b"last", salt, tally)[8:12] for n in range(50)}) == 50
+        again = zip(*(own.nonce_after(n, b"last", salt, tally) for n in range(5)), strict=True)
+        assert [len({*each}) == 1 for each in again] == 6 * [True] + 10 * [False], "drops or none"
+    of_0_4_0 = bytes.fromhex("737373737373737361e5e7b639676910")
+    assert own.tally_in(3, b"last", of_0_4_0) == b""
 
 
 BACKED_UP, LOST, LATER = marks(range(50)), marks(range(50, 80)), marks(range(80, 200))

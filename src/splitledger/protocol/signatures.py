@@ -58,9 +58,9 @@ class Signer:
         Between the two, it hides any `tally` of the patients whom the hospital has dropped
         (`data/tallies.py`). Only this key can read that, or tell it from none.
         """
-        if not tally:
-            signature = self._sign(encode(("replaces", incarnation, its_nonce, salt[:8])))
-            return salt[:8] + blake3(signature).digest(8)
+        if not tally:  # as with one, two `Join`s of a process have only six bytes in common
+            varied = blake3(self._sign(encode(("varies", incarnation, its_nonce, salt)))).digest(2)
+            return self._without_tally(incarnation, its_nonce, salt[:6] + varied)
         signature = self._sign(encode(("replaces", incarnation, its_nonce, salt[:6])))
         hidden = int.from_bytes(blake3(signature).digest(6)) ^ int.from_bytes(tally)
         return salt[:6] + hidden.to_bytes(6) + blake3(signature + tally).digest(4)
@@ -68,10 +68,14 @@ class Signer:
     def tally_in(self, incarnation: int, its_nonce: bytes, nonce: bytes) -> bytes | None:
         """Returns what the next `Join`'s nonce hides, or None unless this key has made it."""
         made_with = functools.partial(self.nonce_after, incarnation, its_nonce, nonce)
-        if nonce == made_with(b""):
+        if nonce == self._without_tally(incarnation, its_nonce, nonce[:8]):
             return b""
         tally = int.from_bytes(nonce[6:12]) ^ int.from_bytes(made_with(bytes(6))[6:12])
         return tally.to_bytes(6) if nonce == made_with(tally.to_bytes(6)) else None
+
+    def _without_tally(self, incarnation: int, its_nonce: bytes, half: bytes) -> bytes:
+        signature = self._sign(encode(("replaces", incarnation, its_nonce, half)))
+        return half + blake3(signature).digest(8)
 
     def voucher(self, certificate: bytes, its_key: ec.EllipticCurvePrivateKey) -> Voucher:
         scheme = ec.ECDSA(hashes.SHA256(), deterministic_signing=True)
