@@ -96,6 +96,7 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [Rooms and workspaces](rooms-and-workspaces.md) | a late pass holds only its activations | holding its graph too |
 | [One log](one-log.md) | one ledger for all jobs, no retirement for absence, and sealed models | a queue without a vote; inferring absence; rebuilding chains |
 | [Testing every state of a job](job-states.md) | a search of the queue's states, with the real decisions | `serve` in the simulator; more rows on real processes |
+| [Tests that failed by chance](flaky-tests.md) | reading them, and waiting for the event itself | repeating the suite; overloading the machine |
 | [Taking over an old queue](taking-over.md) | servers that convert by themselves | a command for each kit |
 | [Flow control](flow-control.md), since replaced | measure the link, pace both directions just below it, and upload by a timetable; on a thin link, downloads take turns | two uploads at once; stripes and one stream, in a model |
 | [Shortages](shortages.md) | a spoilt thread or a lost fork is replaced | starting the whole node again |
