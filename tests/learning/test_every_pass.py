@@ -14,7 +14,9 @@ from splitledger.config.job import Data, Privacy, require_same_outputs
 from splitledger.config.versions import NEWEST, SECOND
 from splitledger.errors import BadInputError
 from splitledger.learning.augmentation import augmented
+from splitledger.learning.network.building import network_of
 from splitledger.learning.network.check import check_network
+from splitledger.learning.network.check_as_run import checks_as_run
 from splitledger.learning.network.constants import require_same_constants
 from splitledger.learning.network.parts import Part
 from splitledger.learning.tensors import decode, encode
@@ -255,6 +257,23 @@ def test_a_norm_layer_may_read_statistics_that_it_never_changes():
 )
 def test_its_harmless_twin_is_accepted(options):
     check_network(job_with(**options))
+
+
+def build_large(setting):
+    return SplitNetwork(
+        bottom=nn.Sequential(
+            nn.Conv2d(1, 4, 3, padding=1), nn.GroupNorm(4, 4), nn.ReLU(), nn.AvgPool2d(2048)
+        ),
+        trunk=nn.Sequential(nn.Flatten(), nn.Linear(4, 8)),
+        head=nn.Linear(8, 3),
+        input_shape=(1, 2048, 2048),
+    )
+
+
+def test_a_norm_of_large_maps_is_not_refused_for_the_rounding_of_plain_pytorch():
+    """The bias before the norm has no gradient, but PyTorch's long sums give it one."""
+    for check in checks_as_run(network_of(job_of(build_large), 3), batch_size=1):
+        check()
 
 
 def test_a_layer_that_is_kept_in_eval_caches_the_weights_that_it_is_trained_with():

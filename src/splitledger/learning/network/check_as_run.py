@@ -35,6 +35,9 @@ _MOST_WITH_GRADIENTS = 4  # studies. More could take more memory than any node h
 _ALLOWED = 0.02  # share of a result by which it may differ, beside what rounding does to the model
 _PULL = 2.0**16  # on the outputs. So large a gradient shows whether a hook that clips it is lost.
 _NUDGE = 1e-4  # of the scans, to see what rounding may do
+# In a long sum of equal gradients, as under the pooling of a large volume, PyTorch rounds every
+# addition the same way. That error does not move with the scans, but with the size of the pull.
+_HARDER = 1.01
 _BY_HAND = "Move whatever `forward` does besides calling layers into a layer of its own."
 
 
@@ -185,7 +188,7 @@ def _check_against_the_model(network: BuiltNetwork, studies: int) -> None:
             raise fault(network.choice, f"{problem} Use torch's random functions instead.")
         if not _differing(found, wanted, wanted):
             return
-        nudged = _as_written(model, trained, scans * (1 + _NUDGE * _noise(scans)))
+        nudged = _as_written(model, trained, scans * (1 + _NUDGE * _noise(scans)), _HARDER)
     if name := _differing(found, wanted, nudged):
         raise fault(
             network.choice,
@@ -208,14 +211,14 @@ def _differing(found: Tensors, wanted: Tensors, nudged: Tensors) -> str | None:
     return None
 
 
-def _as_written(model: nn.Module, trained: Tensors, scans: Tensor) -> Tensors:
+def _as_written(model: nn.Module, trained: Tensors, scans: Tensor, harder: float = 1) -> Tensors:
     with DrawsInAnyLayout("as run"):
         outputs = model(scans.clone(memory_format=torch.contiguous_format))
     results = {"outputs": outputs.detach()}
     if outputs.requires_grad and trained:
-        pull = (outputs * _PULL * _noise(outputs)).sum()
+        pull = (outputs * (_PULL * harder) * _noise(outputs)).sum()
         found = torch.autograd.grad(pull, [*trained.values()], materialize_grads=True)
-        results |= zip(trained, found, strict=True)
+        results |= {name: each / harder for name, each in zip(trained, found, strict=True)}
     return results
 
 
