@@ -834,3 +834,43 @@ We also read 461a7944, 3b04a90a and the echoes of heartbeats for losses and wron
 
 A second reader, who wrote none of them, found 396482bb, e22b09a8, 951ba934, d887135c and the tests of b96a4432, 5e9616a8, 8a628679 and a563209e right, with no promise eased.
 Two were not: faa9e658 had dropped the forgery of a `Save` without its vote, which is back, and the patience of 9f413eca also outlasted a doubted log and a ledger that had lost entries, which 201b6731 mends.
+
+## The other scenarios on the source of 0.5, with seed 8101
+
+A model that wrote none of the product played 53 of the 57 scenarios. It left out `faults`, `groups`, `torn` and `mistakes`, which had run lately. **M11, M2, P10, L1, L20 and M12 broke by faults of the product.**
+No play lost a saved step or gave a wrong weight. The plays shared 11 cores of an AMD EPYC (Zen 5, AVX-512), seven to ten at a time, and the machine's load was 100 to 290.
+The timed ones ran three at a time, on three or four cores each, at loads of 50 to 125. So no gap was timed on a quiet machine.
+
+| Source and seed | Nothing broke. The numbers are seconds. |
+|---|---|
+| 1f71acb0, 8101 | `partitions` 1,017, `refusals` 897, `prune` 838, `scores` 783, `guides` 711, `upgrade-0.3.0` 668, `upgrade-queue-0.4.0` 622, `old-queues` 619, `old-queue` 615, `stale-job` 611, `absences` 583, `new-servers` 559, `upgrade-0.2.0` 517, `prune-by-hand` 501, `queue` 499, `prune-to-fit` 496, `revoked-keys` 472, `recover` 415, `upgrade-queue-0.3.0` 412, `flipped-bit` 403, `giving-way` 402, `upgrade-queue-0.2.0` 399, `shared` 398, `long-link` 394, `recover-jobs` 388, `cancels` 387, `newcomers` 362, `no-consent` 355, `two-members` 353, `late-zones` 343, `no-ledger` 333, `old-consent` 332, `replaced-member` 295, `one-model` 258, `full-disks` 213, `lost-part` 200, `torn-tiles` 191 |
+| 1f71acb0 with the checker's changes, 8102 | `upgrade-0.4.0` 354, `checkpoints` 239, `short-epochs` 131 |
+| 225fb258, 8101, timed | `partial-cuts` 368, `lost-zone` 323, `side-by-side` 308, `slow-nodes` 223, `standby` 213, `stall-two-steps` 118, `stall-one-step` 86 |
+
+| Scenario, source and seed | Rows | What happened |
+|---|---|---|
+| `restored-drop`, 1f71acb0, 8102 | **M11, M2, P10** | A kit from before a drop was told to drop as many other patients. That ended its wait, and spoilt its rebuild even for the right drop. A `drop` that had to be repeated exited 3. After 5e4f0d1f, nothing broke with the seed 8104 on 225fb258, nor with 8105 after 93249aa6. |
+| `stall-several`, 225fb258, 8101 | **L1, L20** | The quick hospital waited 10.2, 9.5 and 5.3 s, each time until a slow hospital's lease ended or the links healed. The gaps came every 130 steps. By our reading, a step that is due for a check needs more rooms than one slow pass leaves, so the server grants nothing. |
+| `months`, 1f71acb0, 8101 | **M12** | [A server's memory rose](bugs/a-servers-memory-rises-as-it-warms-up.md) from 71 to 97 MiB. The other 86 rows held, with H1, over 4,913 steps and 98 faults in 1,955 s. |
+| `restore`, 1f71acb0, 8101 | **L4,** by time | A snapshot took over 120 s at a load of 250, while its hospital kept settling. Nothing broke in a second play with the seed 8103 and two cores. |
+| `launcher`, 1f71acb0, 8101 | **S11,** by time | The members kept giving up their etcds, and the run had not ended after 360 s. A second play with the same seed took 112 s, and broke nothing. |
+| `own-limits`, 1f71acb0, 8101 | **H2** | The hospital kept its limit, but reached less than half of it. A second play with the same seed broke nothing. |
+
+We take the last three for a lack of processor time, which the second plays support and do not prove. Linux shares the processors between sessions first, and we had started some scenarios in sessions of their own.
+So seven others were left with half a core each in the very minutes in which `launcher` and `own-limits` broke. Give each scenario its two cores.
+
+### What has changed in the checker
+
+| Commit | Change |
+|---|---|
+| 5fd6624d | `upgrade-0.4.0` lacked that release's label, and so could never have ended. We ended its first play for that. |
+| 46e64d2a | Three new scenarios, as no old one was sure to meet those changes. The blackouts of `flipped-bit` may come before a member's first checkpoint, an epoch of `scores` has over 20 steps, and `months` repeats exactly the same drop. The rows N9 and G1 to G10 are new. |
+| 5d28c7fa | The forgery for M5 changed nothing if hospital-0 had dropped patients, so the play of 8104 reported it as missed. It now hides a line of `replay`, and is caught in both kinds of record. |
+| 93249aa6 | A waiting hospital's steps are counted by their time, from its start. |
+
+No scenario reaches a renewal of the ledger's cluster, two lost drops, or a restored kit whose patients' files are deleted. We did not show that `checkpoints` or `short-epochs` fails on a planted bug.
+
+### Promises that are weaker than in 0.4.0
+
+No row was dropped, and no limit was raised. R7 now also needs splitledger's norms for the same bits. A drop narrows BR4, C2 and R1, and a step that was saved wrongly narrows R1 and N2. Both cases are new in 0.5.
+B12 and L12 are reworded for pieces, and ask as much as before. The test that 6fbf143a replaced is as strict as before.
