@@ -46,3 +46,53 @@ The three versions of splitledger each trained a whole epoch. No step was refuse
 
 **Over the whole job, splitledger is 1.25, 1.32 and 1.25 times as quick as the first working version.** A trunk server needs 1.4 to 1.8 times the memory.
 On one machine the narrow cut gains almost nothing. It moves a seventh of the bytes, but a step takes as much processor time as before. We did not trace where that time goes.
+
+## The whole thin epoch and the whole fast epoch
+
+We ran commit 6cb258fb on another machine of the same kind. **Each epoch ran once, not three times.** The thin epoch's job file is `examples/alliance.toml` with `cut_kib = 32` under `[network]`.
+
+```sh
+splitledger run examples/fast.toml --dir build/fast
+splitledger verify build/fast
+```
+
+| | the thin epoch | the fast epoch |
+|---|---|---|
+| steps saved, and refused | 100,000 and 0 | 100,000 and 0 |
+| time by the run's report | **11 min 10 s** | **10 min 29 s** |
+| time of the whole command | 11 min 51 s | 11 min 11 s |
+| steps a second | 149.3 | 158.9 |
+| mean AUROC, where pooled training gives 0.906 | **0.904** | **0.905** |
+| AUROC at the worst hospital | 0.880 | 0.885 |
+| longest gap at a hospital | 5.2 s | 1.9 s |
+| staleness: median, 99th percentile, highest | 75, 105, 142 | 79, 113, 190 |
+| activations and gradients, in GB | 102 and 102 | 631 and 579 |
+| sent by the largest hospital | 5.5 GiB | 34.3 GiB |
+| CPU seconds of servers, hospitals and members | 11,589, 6,425, 576 | 11,016, 6,284, 567 |
+| peak memory of a trunk server | 784 MiB | 919 MiB |
+| withheld by the host | 318 s | 14 s |
+| `verify` | passed in 60 s | passed in 55 s |
+
+With whole activations, the epoch sends 1,678 GB each way. Both reports say that the processors limited the job, and were 87% busy. So these times show the cost of computing, and not what a smaller cut gains on a real link.
+The thin epoch's eight longest gaps, of 2.3 to 5.2 s, all came before a hospital's first or second saved step. Its longest gap misses the target of 4 s. We did not replay either epoch.
+
+## The largest hospital's thin epoch on a thin link
+
+The same machine and commit then trained one hospital of 180,000 studies against four trunk servers, over real TCP with CUBIC at 100 Mbit/s and 20 ms. The three runs ran **side by side**, each on ten cores and a link of its own.
+
+```sh
+python -m benchmarks.links splitledger --mbit-s 100 --round-trip-ms 20 --cut-kib 32 --seconds 600 --repeats 1
+```
+
+We set that module's `STUDIES` to 180,000, so that the epoch ended, and took the times from the hospital's trace and log. We did not run `verify`.
+
+| each run | |
+|---|---|
+| 5,625 steps, from the first submitted to the last applied | **540.7, 540.1, 538.2 s** |
+| until the hospital had settled, scored and exited | 550.3, 550.0, 548.5 s |
+| a step's median time, and its 99th percentile | 381, 380, 379 ms, and 418, 416, 416 ms |
+| longest gap between two steps | 0.7, 1.0, 0.5 s |
+| refused steps | none |
+
+**The epoch takes 9 min 10 s with settling and scoring, and meets its target of 10 minutes.** From 12 s of commit c7742ff7, we had [projected](lanes.md#the-thin-epoch) 9.2 to 9.5 minutes for the steps alone.
+The hospital had the servers to itself, so its AUROC of 0.875 to 0.876, which we kept from two runs, is that of training alone.
