@@ -100,7 +100,9 @@ In the first job, about 0.5 s passed until the invitations, and 0.9 to 1.0 s fro
 | Members look more often near the limit, and ask each other sooner | It would gain about 0.1 s each, by the logs. Not built. |
 | Let every site take a step just before a renewal | It would gain up to 2 s, and is the way to the target. The servers would need notice of a renewal, which only the members foresee. Not built. |
 
-**A lead.** In one of the six renewals, two members invited at once. One guest accepted the invitation that failed, and waited for 16 s in a cluster that never began, because such an etcd does not say which cluster it is in.
+[The spacing](bugs/a-small-sites-spacing-adds-to-a-renewal.md) is an open bug, whose file has the figures of the whole main job.
+
+**[Another open bug](bugs/two-invitations-strand-a-member.md).** In one of the six renewals, two members invited at once. One guest accepted the invitation that failed, and waited for 16 s in a cluster that never began, because such an etcd does not say which cluster it is in.
 The other three committed meanwhile, but could not have spared a member.
 
 ## What has and has not been run
