@@ -105,7 +105,8 @@ worst sites' errors in runs of `benchmarks/staleness.py` with 0.5, in which the 
 | 30% to 40% | fixed | 210 | 5.0, 5.3, 5.7 |
 | 85% | random | 288 | 3.6, 3.6, 3.7 |
 
-So fixing the secrets does not help, and the test now wipes that site's disk at 85%, not at 30%. Its limit is still 8.
+So fixing the secrets does not help. We moved the test's wipe from 30% to 85% (810909df), and moved it back, because the late wipe only avoids
+the weakness. None of the 330 runs from 30% to 40% reached the limit of 8.
 
 These are the other examples' worst sites, simulated with the new centring and a median staleness of 13 to 17 steps:
 

@@ -43,9 +43,9 @@ def rows_of(text: str) -> list[dict[str, str]]:
 class Example:
     """It has been trained through the loss of a hospital's disk, has learned, and replays."""
 
-    def __init__(self, home: Path, name: str, *predicting: object, wipe_at: float = 0.3) -> None:
+    def __init__(self, home: Path, name: str, *predicting: object) -> None:
         job_file, self._folder = make_studies(home, name), home / SITE
-        job_file.write_text(f"{job_file.read_text()}\n{event(wipe_at, 'wipe', SITE)}")
+        job_file.write_text(f"{job_file.read_text()}\n{event(0.3, 'wipe', SITE)}")
         splitledger("run", job_file, "--dir", root := home / "run")
         run, (metric, goal) = Run(RunFolder(root)), GOALS[name]
         worst, self.score = run.report[metric]["worst"], run.report[metric]["hospitals"][SITE]
@@ -83,8 +83,7 @@ def test_one_class_among_several_from_dicom_series(tmp_path: Path) -> None:
 
 
 def test_a_regression_on_clips(tmp_path: Path) -> None:
-    """The loss comes late. A site that finishes long before the other has an erratic error."""
-    example, finding = Example(tmp_path, "clips", wipe_at=0.85), "ejection_fraction"
+    example, finding = Example(tmp_path, "clips"), "ejection_fraction"
     true, said = [float(row[finding]) for row in example.truth], example.numbers(finding)
     assert metrics.mean_absolute_error(true, said) == pytest.approx(example.score, abs=1e-3)
     assert example.exported[:, 0] == pytest.approx(said, abs=1e-2)
