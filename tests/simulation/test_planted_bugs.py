@@ -634,7 +634,7 @@ def private_gradient_in_the_vote(patch: Patch) -> None:
 
 @breaks("memory")
 def no_budget_for_rooms(patch: Patch) -> None:
-    patch.setattr(Budget, "grant_room", lambda self, claim, _: not self.held.append(claim))
+    patch.setattr(Budget, "grant_room", lambda self, claim, *_: not self.held.append(claim))
 
 
 @breaks("memory")

@@ -1,6 +1,7 @@
 """However many hospitals are slow, and in whatever way, the quick ones do not wait for them."""
 
 import asyncio
+import collections
 import contextlib
 import itertools
 import os
@@ -9,6 +10,7 @@ from collections.abc import Callable, Iterator
 import pytest
 
 from splitledger.config.job import Job
+from splitledger.config.training import Training
 from splitledger.hospital.boundary import Exchange
 from splitledger.protocol.entries import Retire, encode
 from splitledger.protocol.messages import ActivationGradient, Ask, Redirect
@@ -17,6 +19,7 @@ from splitledger.protocol.ports import DeclinedError
 from splitledger.system.concurrency import now_s
 from splitledger.trunk.passes.admission import Granted
 from splitledger.trunk.passes.computing import Computing
+from splitledger.trunk.passes.repeats import Repeats
 from tests.signing import signing_by_hashes
 from tests.simulation.machines import Alliance, FakeWorkers
 from tests.simulation.network import End
@@ -82,6 +85,34 @@ def test_three_sites_turn_slow_and_only_they_take_longer(monkeypatch, stage, ser
         calm_s = longest_gap_s(alliance, QUICK, from_s=3, until_s=6)
         assert longest_gap_s(alliance, QUICK, from_s=6, until_s=35) < calm_s + 2
         assert all(history.saved_s[-1] > 12 for history in alliance.oracle.histories.values())
+
+
+@pytest.mark.parametrize("every_pass", [False, True])
+def test_a_check_that_lacks_memory_keeps_nobody_for_a_slow_site(monkeypatch, every_pass) -> None:
+    make_rooms_large(monkeypatch)
+    training = Training(check_every_pass=every_pass)
+    job = Job(studies=(STUDIES,) * 4, trunk_servers=2, training=training)
+    with slowed(monkeypatch, job, 2, "upload", all_but_the_first(4, from_s=6)) as alliance:
+        calm_s = longest_gap_s(alliance, QUICK, from_s=3, until_s=6)
+        assert longest_gap_s(alliance, QUICK, from_s=6, until_s=60) < calm_s + 2
+        assert all(history.saved_s[-1] > 12 for history in alliance.oracle.histories.values())
+
+
+def test_slow_sites_put_no_sample_off_for_good(monkeypatch) -> None:
+    make_rooms_large(monkeypatch)
+    job = Job(studies=(STUDIES,) * 7, trunk_servers=2)
+    settle, checks = Repeats.settle, collections.Counter()
+
+    async def noting(repeats: Repeats, check, own: bytes) -> None:
+        await settle(repeats, check, own)
+        checks[repeats._witnesses.name] += bool(check.poll)
+
+    monkeypatch.setattr(Repeats, "settle", noting)
+    with slowed(monkeypatch, job, 2, "upload", all_but_the_first(4, from_s=6)) as alliance:
+        longest_gap_s(alliance, QUICK, from_s=6, until_s=60)
+        steps = collections.Counter(step.save.server for step in alliance.oracle.replay.steps)
+        assert steps.total() > 300
+        assert all(checks[server] >= count // 100 for server, count in steps.items())
 
 
 @pytest.mark.drill

@@ -9,7 +9,8 @@ Two passes that spend most of their time on a long path share one.
 
 A step that may be checked has a second room, for a copy of its activations. A *repeat* of another
 server's pass takes a whole pass's memory at once, and goes before any new room. A checked step
-waits for another server while it has its rooms, so those always leave enough for a repeat.
+waits for another server while it has its rooms, so those always leave enough for a repeat. A
+sample is put off while the passes of slow sites leave no memory for it, or all would wait for them.
 
 `timetable.py` says who gets the next room, and who loses one when even rooms are short.
 """
@@ -157,6 +158,7 @@ class Budget:
     computing_s: float = 0.0  # about what it would cost to go forward again
     peak_bytes: int = 0
     wants_a_copy: Callable[[Claim], bool] = field(default=lambda _: False, kw_only=True)
+    must_check: Callable[[], bool] = field(default=lambda: False, kw_only=True)
     to_repeat: list[object] = field(default_factory=list, kw_only=True)  # those wait for memory
     repeats: int = field(default=0, kw_only=True)  # that have it
 
@@ -176,10 +178,15 @@ class Budget:
     @property
     def can_check(self) -> bool:
         """Whether a step with a copy fits beside a repeat."""
-        return 2 * self.room_bytes + self.pass_bytes <= self.limit_bytes
+        return self.can_check_beside(0)
+
+    def can_check_beside(self, held_bytes: int) -> bool:
+        return held_bytes + 2 * self.room_bytes + self.pass_bytes <= self.limit_bytes
 
     @property
     def has_one_room(self) -> bool:
+        if self.must_check():
+            return not self.can_check_beside(2 * self.room_bytes)
         return self.room_bytes + self.pass_bytes > self.limit_bytes
 
     def release_workspace(self, claim: Claim) -> None:
@@ -207,14 +214,19 @@ class Budget:
             self.working.append(first)
             self.peak_bytes = max(self.peak_bytes, self.held_bytes)
 
-    def grant_room(self, claim: Claim, is_late: Callable[[Claim], bool]) -> bool:
-        """Grants it if that leaves a workspace for each pass that is expected in time."""
+    def grant_room(
+        self, claim: Claim, is_late: Callable[[Claim], bool], slow_bytes: int = 0
+    ) -> bool:
+        """Grants it if that leaves a workspace for each pass that is expected in time.
+
+        `slow_bytes` are in the rooms of slow sites.
+        """
         rooms = [*self.held, claim]
         # A slow download shows only after computing, so late passes need some workspaces too.
         fewest = min(len(rooms), self.limit_bytes // max(1, self.pass_bytes) // 3)
         workspaces = max(1, fewest, workspaces_for(each for each in rooms if not is_late(each)))
         needed_bytes = sum(each.size_bytes for each in rooms) + workspaces * self.workspace_bytes
-        has_a_copy = claim.is_step and self.can_check and self.wants_a_copy(claim)
+        has_a_copy = self._is_to_be_checked(claim) and not self.puts_off_a_sample(claim, slow_bytes)
         size_bytes = claim.size_bytes * (1 + has_a_copy)
         needed_bytes += self._repeats_bytes + self.pass_bytes * bool(self.to_repeat)
         needed_bytes += 2 * self.room_bytes * has_a_copy  # for that copy, and for a repeat's room
@@ -224,6 +236,13 @@ class Budget:
         self.held.append(claim)
         self.peak_bytes = max(self.peak_bytes, self.held_bytes)
         return True
+
+    def puts_off_a_sample(self, claim: Claim, slow_bytes: int) -> bool:
+        is_short = not self.can_check_beside(slow_bytes)
+        return is_short and self._is_to_be_checked(claim) and not self.must_check()
+
+    def _is_to_be_checked(self, claim: Claim) -> bool:
+        return claim.is_step and self.can_check and self.wants_a_copy(claim)
 
     def _make_way(self, size_bytes: int, is_late: Callable[[Claim], bool]) -> bool:
         """Drops the graphs of late heads until so many bytes are free, and says if they are."""

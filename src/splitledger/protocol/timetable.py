@@ -159,7 +159,7 @@ class Timetable:
             if claim and self._is_before(self._link_free_s - self._opening_s(claim, now), now_s):
                 due, self._held_by = [], {}
                 break
-            if not (claim and budget.grant_room(claim, is_late)):
+            if not (claim and budget.grant_room(claim, is_late, self._slow_bytes())):
                 break
             if self._is_slow(claim) and not self._fit_their_half(self._held_by_the_slow()):
                 self._tried_s = now_s
@@ -365,9 +365,14 @@ class Timetable:
     def _held_by_the_slow(self) -> list[Claim]:
         return [claim for claim in self._budget.held if self._is_slow(claim)]
 
+    def _slow_bytes(self) -> int:
+        return sum(claim.size_bytes for claim in self._held_by_the_slow())
+
     def _fit_their_half(self, claims: list[Claim]) -> bool:
         budget, size_bytes = self._budget, sum(claim.size_bytes for claim in claims)
         leaves_a_pass = size_bytes + budget.pass_bytes <= budget.limit_bytes
+        if budget.must_check():
+            leaves_a_pass = budget.can_check_beside(size_bytes)
         return leaves_a_pass and (len(claims) == 1 or size_bytes <= budget.limit_bytes // 2)
 
     def _may_hold(self, claim: Claim, now_s: float) -> bool:
@@ -376,7 +381,11 @@ class Timetable:
         own = [each for each in budget.held if each.hospital == claim.hospital]
         if own and self._is_over_half([*own, claim], workspaces_for([*own, claim])):
             return False
-        if not self._is_slow(claim) or self._fit_their_half([*self._held_by_the_slow(), claim]):
+        if not self._is_slow(claim):
+            return True
+        if budget.puts_off_a_sample(claim, self._slow_bytes()):
+            return False  # or one slow pass after another would put it off for good
+        if self._fit_their_half([*self._held_by_the_slow(), claim]):
             return True
         rest_s = timing().reclaim_s * 2 ** min(site.cuts, _MOST_DOUBLINGS)
         has_rested = not own and now_s - site.ended_s >= rest_s

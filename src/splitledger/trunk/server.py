@@ -165,6 +165,7 @@ class TrunkServer(Keeper):
             model, state, self._budget, witnesses, workers, job.training.check_every_pass
         )
         self._budget.wants_a_copy = repeats.wants_a_copy
+        self._budget.must_check = repeats.must_check
         self._groups = Groups(
             *(model, weights_bytes, usual_members(job, weights_bytes), job.round_steps),
             most_stored_gradients(job, weights_bytes),

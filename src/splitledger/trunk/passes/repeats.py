@@ -69,7 +69,7 @@ class Repeats:
 
     def lack(self) -> str:
         """Returns what this server waits for, if it must check every pass and cannot."""
-        if not self._must_check():
+        if not self.must_check():
             return ""
         if not self._budget.can_check:
             return "memory for a copy of each step, to check every pass. Raise `trunk_memory_mib`"
@@ -80,7 +80,7 @@ class Repeats:
     def wants_a_copy(self, claim: Claim) -> bool:
         """Whether a step that is granted now is to have a second room."""
         is_wanted = self._alerts[claim.hospital] > 0 or self._is_pass_due()
-        return self._must_check() or (is_wanted and self._witnesses.can_be_had(is_needed=False))
+        return self.must_check() or (is_wanted and self._witnesses.can_be_had(is_needed=False))
 
     @contextlib.asynccontextmanager
     async def checking(
@@ -90,7 +90,7 @@ class Repeats:
         claim, check = granted.claim, Check(self, granted, served, studies)
         if claim.has_a_copy and self.wants_a_copy(claim):
             check.activations = await self._copy(activations)
-        elif self._must_check():  # which has come about since its grant
+        elif self.must_check():  # which has come about since its grant
             raise DeclinedError("not-ready")
         try:
             yield check
@@ -136,7 +136,7 @@ class Repeats:
 
         size_bytes = len(activations) + self._model.served_bytes
         usual_s = patience_s(size_bytes) / 2 + _OWN_TIMES * self._budget.computing_s
-        times_s, is_needed = (usual_s, check.granted.expires_s), self._must_check()
+        times_s, is_needed = (usual_s, check.granted.expires_s), self.must_check()
         check.poll = Poll(self._witnesses, "pass", seen[0], send, *times_s, is_needed)
         check.steps_before = self._unchecked["pass"]
         self._under_way.add(check.poll)
@@ -158,12 +158,12 @@ class Repeats:
     @property
     def checks_whole_sums(self) -> bool:
         """Whether the next group may have only two steps."""
-        return self._must_check() and self._witnesses.can_be_had(is_needed=False)
+        return self.must_check() and self._witnesses.can_be_had(is_needed=False)
 
     def samples(self, steps: int) -> bool:
         """Counts a group of so many steps, and says whether to check the sum of its first two."""
         self._unchecked["sum"] = unchecked = self._steps_since("sum") + steps
-        is_due = unchecked >= SAMPLE_STEPS or self._must_check()
+        is_due = unchecked >= SAMPLE_STEPS or self.must_check()
         return is_due and self._witnesses.can_be_had(is_needed=False)
 
     async def check_sum(self, gradients: list[Buffer], own: bytes, until_s: float) -> None:
@@ -191,7 +191,7 @@ class Repeats:
         coming = 1 + len(self._budget.held) // 2
         return not self._under_way and self._steps_since("pass") + coming >= SAMPLE_STEPS
 
-    def _must_check(self) -> bool:
+    def must_check(self) -> bool:
         """A dispute that this server has no means to settle stops nothing."""
         place = self._state.roster.places.get(self._witnesses.name)
         standing = (
