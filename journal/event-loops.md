@@ -41,7 +41,7 @@ A version that is cheaper makes more steps, and so divides its timers among more
 | Sleeping until 3 ms after the last look, so that events gather | 37.4 | 39.6 | no |
 
 `event_loop.py` queues a call in one function and runs it in another, compares timers as tuples, and lets a thread wake the loop only if that sleeps. It also reads the sockets again after a pause,
-before any timer runs. But it rests on five private names of asyncio's loop. In [the main job on 32 cores](unmerged.md#the-main-job-so-far) it took 1.4 ms off the hospitals' loops, of a step's 200. The servers' loops,
+before any timer runs. But it rests on five private names of asyncio's loop. In [the main job on 32 cores](full-machine.md#earlier-commits-of-this-release) it took 1.4 ms off the hospitals' loops, of a step's 200. The servers' loops,
 which had got other work too, were no cheaper. One or two hundredths do not pay for that risk.
 [uvloop](slots.md) had gained about as much, but has no clock that a lease can use, and hides sockets from the audit's tap.
 

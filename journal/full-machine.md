@@ -126,3 +126,28 @@ the two cannot be compared. Two changes could add staleness: a round now waits f
 [The floor](processor-time.md#what-binds) on the full Zen 3 is 100 CPU ms a step, or 320 steps a second. A step takes about 200 ms on 28 cores, so the steady job takes 2.3 times that limit. The target of 1.5 times 0.4.0 needs about 135 ms
 on as many cores. TLS, TCP and the passes alone take about 125 ms, and they are bound by AES and by memory: 32 cores that all copy 16 MiB need 3 to 5 ms for each copy. So the target needs nearly all of the event loops, the replicas and the ledger to cost nothing.
 Those have no hot spot. A step wakes threads about 320 times, and its Python is spread over hundreds of small functions.
+
+## Earlier commits of this release
+
+`python -m benchmarks splitledger --steps 8000` ran in turn on 32 cores of a virtual AMD EPYC. Only the last pair had a quiet host, so no gain is shown.
+
+| Commit | Saved steps a second, over the whole job | Longest gap at a healthy hospital in the last pair |
+|---|---|---|
+| beadade7 | 57.0, 94.2 and 123.6 | 1.6 s |
+| c37a928f, with homes, tiles and paced commits | 105.6, 105.0 and 126.1 | 2.3 s |
+
+4989333b has the pools, groups, checked rounds, compiled norms and a leaner event loop too. On a Zen 3 it made 126.5, 126.9 and 110.1 steps a second, in turn with beadade7's 116.9, 120.0 and 124.7. Its last run had a busy host.
+A step took 200 to 211 CPU ms against 200 to 206. So the job is about 4% quicker, all of that at its start, where the target is 50%. On one machine payloads travel whole, and these are the step's CPU ms:
+
+| | TLS and sockets | arithmetic | event loops | replicas' and rounds' threads | etcd and the rest |
+|---|---|---|---|---|---|
+| beadade7 | 72 | 64 | 41 | 10 | 13 |
+| 4989333b | 72 | 62 | 41 | 14 | 11 |
+
+9a268086 is without [that event loop](event-loops.md). It made 121.5, 117.3 and 121.9 steps a second, in turn with 4989333b's 112.8, 115.8 and 123.6, and its longest gaps were 1.9 to 2.2 s. On a far busier host, c7742ff7 made 91, 86 and 100,
+in turn with beadade7's 76, 114 and 106. **So one machine is no quicker than with 0.4.0.**
+
+The whole main job ran once with nine faults and a snapshot, on 69781061, which has the fixes of the known faults but no homes. A server, the ledger's leader and the coordinator were killed.
+A server, a hospital and a member were wiped. A hospital was paused, a server was cut off, and another was rolled back. The job saved 100,000 steps and refused 221,
+with a mean held-out AUROC of 0.907. `verify` passed, and `replay` was identical at every party. It shared 12 cores with the test suite, so its 35 steps a second
+and its longest gap, of 38 s, say nothing of the product's speed.

@@ -5,9 +5,18 @@ We set these targets for this release or an earlier release, and did not reach t
 | Target | Result |
 |---|---|
 | ResNet-50 on 16 servers, and ViT-B/16 on one machine, reach 85% of their passes alone. | ResNet-50 reaches [68%](results-before-0.5.md#large-networks). ViT-B/16 reaches [64%](busy-cores.md#vit-b16): 7.6 of 11.8 studies a second, over 518 s on 32 cores of a virtual AMD Zen 3. That job had only 590 steps, 2 trunk servers and 3 hospitals, so that it fitted a disk of 78 GiB. |
+| With shared sums, both reach that 85% on one machine. | They reach [71% and 55% on three cores](fast-rounds.md#real-networks-at-224-pixels-on-three-cores). |
 | An epoch of the main job with ResNet-50 takes 25 minutes on 16 servers of 64 cores. | It has not been run. In [a simulation](fast-rounds.md#the-real-code-on-sixteen-simulated-servers), rounds carry 95 steps a second, and the job's first 2% make 73, which would be 23 minutes. |
 | On one machine of 32 cores, the main job makes 1.5 times the steps a second of release 0.4. | It makes [1.03 times as many](full-machine.md#compared-with-040), on a Zen 3. |
-| On separate machines, the epoch takes at most 1.25 times as long as its bytes, and no healthy hospital waits over 4 s. | It took [3.0 times as long, and the longest gap was 9.1 s](where-the-time-goes.md#the-whole-job). |
+| On separate machines, the main job is twice as quick as with release 0.4. | It is [1.12 to 1.18 times as quick](release-0.5-apart.md#in-turn-with-040) while all hospitals train, and no quicker to its end. |
+| On separate machines, the epoch takes at most 1.25 times as long as its bytes, and no healthy hospital waits over 4 s. | Nine hospitals of ten took [1.8 times as long, and the longest gap was 6.8 s](release-0.5-apart.md#the-whole-job). The job took 3.9 times as long with a lost machine, and [3.0 times](where-the-time-goes.md#the-whole-job) in an earlier run without one. |
+| The main job is twice as quick as the best alternative. | On one machine it has [1.3 times the speed of NVIDIA FLARE, and 0.6 times that of torch RPC](release-0.5-figures.md#beside-the-first-working-version-and-other-frameworks), which has no TLS. |
+| The longest gap and the staleness are no worse than with release 0.4. | On one full machine [both are worse](full-machine.md#compared-with-040). |
+| With 25, 100 and 1,000 Mbit/s in one job, each hospital gets 90% of plain TCP's speed. | The thinnest gets [88%](../docs/reference/measurements.md#speed). |
+| The step's code is shorter than in release 0.4. | It is longer. |
+| `run` serves a trial as `serve` does. | That was [built, but not merged](unmerged.md). |
+| A server's memory stays level through the drill of a long job. | It [rises by some 25 MiB](bugs/a-servers-memory-rises-as-it-warms-up.md). |
+| The slowest command for a study is made quick. | `evaluate` [takes about 100 s of processor time](scoring-speed.md) for 180,000 studies, which is a quarter less than before. |
 | The largest hospital's step takes 170 ms at 4.6 Gbit/s, 200 ms beside its neighbours, and 140 ms at 10 Gbit/s. | It takes [207 to 243, 267 to 273, and 169 to 184 ms](one-step.md). |
 | A step's news comes within 20 ms of its vote, beyond the round trip. | It took [60 ms at the median](vote-to-news.md) on 60 machines, before the members' load was cut. |
 | Without its pass, a step costs the servers 4 ms of processor time for each MB of weights. | It costs [5 to 14 ms](gradients.md#a-running-subtotal), depending on the machine. |
@@ -32,7 +41,7 @@ We set these targets for this release or an earlier release, and did not reach t
 | A run gives the same bits as plain PyTorch. | This holds only [with certain settings and the same CPU kernels](../docs/explanation/learning.md#train-exactly-as-plain-pytorch-does). |
 | A run replays on a processor of another make. | We have shown this for earlier versions, but not for this release. |
 | 100,000 new seeds of [the simulation](../docs/explanation/testing.md) pass. | On commit fdac1dd, 100,156 of 100,160 passed. [The other four](bugs.md#four-seeds-that-fail-on-fdac1dd) have been mended since, and the sweep has not been repeated. |
-| The source is shorter than the 28,500 lines that it had before the new ledger. | It has about 51,000 lines, because of the features and fixes that were added since. |
+| The source is shorter than the 28,500 lines that it had before the new ledger. | It has about 98,000 lines, because of the features and fixes that were added since. |
 | With any one slow node or partial cut, healthy hospitals keep 80% of their speed. | One of three strikes with a thin link at a server [kept 63%](results-before-0.5.md#what-a-fault-costs). Some splits of the servers into two groups [stop training](../docs/explanation/protocol.md#the-coordinator). |
 | With the one ledger, the source is 1,500 lines shorter. | It is about 1,550 lines longer. [The decision](one-log.md) says why. |
 | A lost zone costs a gap of at most 10 s, and leaves 60% of the speed. | This holds for a zone that crashes, pauses, is cut off or is destroyed. With thin links in a whole zone, three strikes [kept 33%, 67% and 96%](slow-nodes.md#strikes-on-a-quiet-machine), and the longest gap was 7.6 s. |
