@@ -36,3 +36,17 @@ Their tests are in `tests/scans/test_physical_units.py` and `test_places.py`, an
   Such a column was later [asked about](bugs/a-column-of-ones-hid-a-split.md).
 - A finding that is present in all of fewer than 20 studies, with no unknown label, gets only a warning.
 - The size of a sparse message was checked only by reading. `[start]` with an unlabelled finding and old GroupNorm were not tried with other inputs.
+
+## The reproductions of earlier bugs, run again
+
+The step's path, the replicas and the supervision of jobs were rebuilt for 0.5. So we ran 133 of the 134 reproductions of 0.3.0's bugs on 1f71acb0, without their
+controls, on six busy cores. We left out the replay of a large trunk, which needs 25 GiB. None showed a loss, a wrong answer or a leak, and 130 passed as they were.
+
+| The other three | Verdict |
+|---|---|
+| GroupNorm on large volumes | A regression: [the network was refused](bugs/a-norm-of-large-maps-was-refused.md). It passes since the fix. |
+| A thin link at the ledger's leader | It failed in both runs, with [gaps of 5.4 and 5.1 s](bugs/a-thin-link-at-the-leader.md) where 5 s are promised. This is open. |
+| A head's optimiser that clips | Its job set `training.head_learning_rate` beside its own optimiser, which is now rightly refused. A copy without that key passed. |
+
+Twelve of those about lost data were run again on 4978d5dd, and passed. So did, on 1f71acb0, 13 reproductions of 0.4.0's bugs: nine about inputs, a wrong bit in a
+pass and in a round, an old waiver, and a server that is upgraded late.

@@ -84,7 +84,7 @@ The journal, the docs and the tests of release 0.3.0 already knew or suspected t
 |---|---|
 | A mended hospital fails its job | [Fixed](a-mended-hospital-fails-a-paused-job.md) |
 | A running hospital is retired | [Fixed](a-running-hospital-was-retired-as-absent.md) |
-| A thin link at the leader | [Fixed](a-thin-link-at-the-leader.md) |
+| A thin link at the leader | [Shortened from 12 s to 5.4 s](a-thin-link-at-the-leader.md) |
 | Thin links at servers | [Fixed](a-thin-zone-was-found-late.md), as far as the simulator shows |
 | Limits of time broke under overload | They broke again under overload, and [all held](../promises.md) in 0.4.0 at loads of up to 33 on 32 cores |
 | A proxy that queues | [Fixed](a-proxy-that-queues.md) |
