@@ -8,7 +8,7 @@ suite cannot find a test that fails once in a hundred runs. So we read the tests
 | Cause | Evidence | Fix |
 |---|---|---|
 | `killpg` returns before the threads have stopped. | This failed `test_two_members_commit_nothing_while_a_third_changes_its_id`. A paused etcd helped to commit 2 of 300 probes, and 0 of 300 once we waited for its threads. The member IDs were right. | `signal_group` waits until a pause or a kill has reached every thread of the group. |
-| Python's collector stops a worker that has imported every test. | A full collection took 0.65 s over 891,000 objects. It also finalises one test's garbage inside another. We saw no test fail for it. | Each file of tests begins with `gc.collect` and `gc.freeze`. |
+| Python's collector stops a worker that has imported every test. | A full collection took 0.65 s over 891,000 objects. It also finalises one test's garbage inside another. We saw no test fail for it. | Each worker begins with `gc.collect` and `gc.freeze`. To freeze again for each file would keep for good whatever an earlier test's traceback held. |
 | A flood of TLS hellos stayed within its share of the time on a busy machine. | It failed once on overloaded cores. | The test counts the processor's time. |
 | A test needed two nodes to start again between a kill of 1 s and a blackout. | The blackout came 1.4 s after the kill on five cores, and comes sooner on more. | The kill ends within the election, before which no step can be saved. |
 | A job could end before a test's command or snapshot had arrived. | Reading, in several tests. | A hospital is held until then. |

@@ -35,13 +35,12 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item
         items[:] = rest
 
 
-@pytest.fixture(scope="module", autouse=True)
-def _without_earlier_objects() -> None:
-    """Hides from Python's collector what the other files of tests have made.
+@pytest.fixture(scope="session", autouse=True)
+def _without_imported_objects() -> None:
+    """Hides from Python's collector what importing the tests has made.
 
-    Once all tests are imported, a full collection stops the process for most of a second, and the
-    connections of whichever test it interrupts fall silent. It would also finalise other tests'
-    garbage there, with their warnings.
+    A full collection would otherwise stop the process for most of a second, and the connections of
+    whichever test it interrupts would fall silent.
     """
     gc.collect()
     gc.freeze()
