@@ -72,3 +72,9 @@ What stands in the way is [as before](where-the-time-goes.md#what-stands-in-the-
 ## With faults, on the release's source
 
 **The question for a machine of its own** is whether the whole job keeps its promises under faults of every kind, and replays. It takes all of 32 cores for a quarter of an hour, and the last check of the promises had ours.
+
+It ran once on e7328ca2, with `run` on 32 virtual cores of an AMD EPYC (Zen 5, AVX-512). The job file was `examples/alliance.toml` with the seed 9417, a snapshot and eleven faults. A server, the ledger's leader, the coordinator
+and the largest hospital were killed. A hospital, a server and a member were wiped, and a server was rolled back. A hospital and a server were paused, and at last every node was killed.
+
+**The job saved 100,000 steps and refused 175, in 605 s, with a mean AUROC of 0.905. `verify` passed, and `replay` was identical at every party** after 186 s. The blackout cost gaps of 8 to 12.5 s.
+Outside it, [small hospitals had three gaps of 7 to 10 s](bugs/a-small-site-waits-on-a-full-machine.md), and no healthy hospital had another of over 3.5 s.
