@@ -96,3 +96,46 @@ We set that module's `STUDIES` to 180,000, so that the epoch ended, and took the
 
 **The epoch takes 9 min 10 s with settling and scoring, and meets its target of 10 minutes.** From 12 s of commit c7742ff7, we had [projected](lanes.md#the-thin-epoch) 9.2 to 9.5 minutes for the steps alone.
 The hospital had the servers to itself, so its AUROC of 0.875 to 0.876, which we kept from two runs, is that of training alone.
+
+## Compared with 0.4.0
+
+Commit 994f88a5 and release 0.4.0 (beadade7) took three turns on a third machine of the same kind, and 0.4.0 went first. Each had its own installation, with OpenSSL 3.6.5.
+The job was a quarter of the main job's steps, with all 40 hospitals and 16 trunk servers. No step was refused, and `verify` passed each time. We did not replay, or compare the AUROC.
+
+```sh
+python -m benchmarks splitledger --steps 25000 --repeats 1
+```
+
+| each turn | beadade7 | 994f88a5 |
+|---|---|---|
+| **steps a second over the whole job** | **104.4, 135.1, 132.7** | **139.0, 139.3, 132.7** |
+| steady steps a second | 109.0, 140.5, 137.7 | 143.8, 145.0, 139.6 |
+| withheld by the host, s | 599, 10, 22 | 11, 22, 56 |
+| longest gap at a hospital, s | 4.7, 1.7, 1.6 | 2.0, 2.1, 2.3 |
+| median staleness | 68, 66, 67 | 74, 75, 75 |
+| its 99th percentile | 98, 95, 96 | 108, 111, 109 |
+| highest staleness | 121, 118, 121 | 149, 146, 135 |
+| a step's median time, s | 1.03, 0.79, 0.81 | 0.78, 0.79, 0.81 |
+| its 99th percentile, s | 5.8, 4.4, 4.5 | 4.5, 4.6, 4.7 |
+| peak memory of a trunk server, MiB | 801, 723, 760 | 744, 716, 728 |
+| **CPU ms a step** | **233, 200, 202** | **195, 194, 198** |
+| moving, in the second turn | 76.9 | 67.9 |
+| arithmetic | 64.0 | 60.8 |
+| replication | 14.7 | 19.9 |
+| ledger | 17.9 | 16.5 |
+| rounds | 3.8 | 6.7 |
+| other | 22.4 | 22.0 |
+
+The host was busy during the first run of 0.4.0, so that turn's ratio of 1.33 means nothing. **In the other two turns, the job is 1.03 and 1.00 times as quick as with 0.4.0, where the target was 1.5.**
+That is within the spread of the runs. A step takes 2% to 3% less processor time. **The staleness and the longest gap are worse than with 0.4.0.** [A full machine](full-machine.md#what-stands-in-the-way) says what stands in the way.
+
+## The figures that these replace in the manual
+
+| question | earlier figure | commit |
+|---|---|---|
+| the main job on one machine | [116 to 127 steps a second](full-machine.md#compared-with-040), in 8,000 steps | 017bb284 |
+| one hospital with `cut_kib = 32`, at 100 Mbit/s and 20 ms | [9.9 to 10.2 steps a second](lanes.md#the-thin-epoch) | c7742ff7 |
+| the main job's AUROC with `cut_kib = 32` | 0.905 against 0.906 with the whole cut, in three simulated seeds | 46def73a |
+| one hospital at 1 Gbit/s and 80 ms, which we did not repeat | [4.7 to 6.3 steps a second](results-before-0.5.md#the-largest-hospital-on-long-links) | afc88f53 |
+
+We did not repeat [the comparison with other frameworks on a link of 1 Gbit/s](results-before-0.5.md#compared-with-other-frameworks), where they were 4% to 10% quicker. The manual now sums it up in one sentence.
