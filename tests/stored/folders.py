@@ -31,10 +31,10 @@ QUESTIONS = "log", "verify", "replay", "evaluate", "predict", "export"
 # other last bits on another kind. One bit of a float32 prediction is 100,000 times the allowance.
 _ROUNDED_BY_THE_PROCESSOR = re.compile(
     r"evaluate .*\.((average_precision|calibration_slope)\.\w+"
-    r"|(brier|observed_to_expected)\.(low|high))"
+    r"|(brier|observed_to_expected|prevalence)\.(low|high))"
 )
 # Releases up to 0.3.0 counted the wrong patients here. See tests/evaluation/test_denominators.py.
-_HAD_A_WRONG_INTERVAL = re.compile(r"evaluate .*\.prevalence")
+_HAD_A_WRONG_INTERVAL = re.compile(r"evaluate .* of 0\.[23]\.0\..*\.prevalence")
 _SCORING = """
 from splitledger.learning import numerics
 numerics.pin()

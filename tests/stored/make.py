@@ -14,9 +14,13 @@ import shutil
 import subprocess
 import sys
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
+import msgspec
+
+from splitledger.audit.disks import read_records
+from splitledger.protocol.entries import SealGroup, decode_entry
 from tests.clusters import wait_until
 from tests.repository import ROOT
 from tests.stored import projects
@@ -36,11 +40,14 @@ def _draft(holder, issuer, key, days):
 def utc_now():
     return datetime.datetime(2020, 1, 1, tzinfo=datetime.UTC)
 """
+_SLOWLY = '[[pace]]\ntarget = "hospital-*"\nrtt_ms = 300'
 
 
 def stand_in(asker: Asker) -> list[str]:
     """It has only one round, as each takes a megabyte."""
     job = "studies = [6, 5]\nbatch_size = 6\ntrunk_servers = 2\n[data]\nheld_out = 32\n"
+    if asker.knows_own_window:  # which a job without scans cannot set
+        (asker.home / "new" / "scan-03.tif").unlink()
     (asker.home / "job.toml").write_text(job)
     asker.run("run", "job.toml", "--dir", "run")
     return _about_a_run("hospital-1")
@@ -57,21 +64,12 @@ def network(asker: Asker) -> list[str]:
 def interrupted(asker: Asker) -> list[str]:
     """All its processes are killed some steps after a snapshot."""
     tables = '[training]\noptimiser = "adam"', "[privacy]\nlabel_epsilon = 4.0", _scans(asker)
-    slowly = '[[pace]]\ntarget = "hospital-*"\nrtt_ms = 300'
-    (asker.home / "job.toml").write_text(projects.job("epochs = 12", *tables, slowly))
-    history = asker.home / "run" / "history" / f"{SITES[1]}.jsonl"
-    command = [*asker.program, "run", "job.toml", "--dir", "run"]
-
-    def saved() -> int:
-        return history.read_text().count('"saved"') if history.exists() else 0
-
-    with subprocess.Popen(command, cwd=asker.home) as launcher:
-        wait_until(lambda: saved() > 5)
+    (asker.home / "job.toml").write_text(projects.job("epochs = 12", *tables, _SLOWLY))
+    with _begun(asker):
         for order in "pause", "snapshot", "resume":
             asker.run(order, "run")
-        goal = saved() + 10
-        wait_until(lambda: saved() > goal)
-        launcher.kill()  # and its nodes die with it
+        goal = _saved(asker) + 10
+        wait_until(lambda: _saved(asker) > goal)
     return _about_a_run(SITES[1])
 
 
@@ -100,6 +98,23 @@ def probabilities(asker: Asker) -> list[str]:
     (asker.home / "job.toml").write_text(job)
     asker.run("run", "job.toml", "--dir", "run")
     return _about_a_run(SITES[0])
+
+
+def large_trunk(asker: Asker) -> list[str]:
+    """Its steps share sums, its cut is narrowed, and a hospital drops patients in mid-job."""
+    (asker.home / "code" / "tiny.py").write_text(projects.LARGE_NETWORK)
+    training = '[training]\noptimiser = "sgd"\nround_steps = 8\nstaleness_steps = 64'
+    job = projects.job("epochs = 4", training, _scans(asker), _SLOWLY, network="cut_kib = 1")
+    (asker.home / "job.toml").write_text(job)
+    with _begun(asker) as launcher:
+        asker.run("pause", "run")
+        asker.run("drop", "run", "00002", "00005", "00008", "--hospital", SITES[1])
+        asker.run("resume", "run")
+        assert launcher.wait() == 0
+    rows = read_records(asker.home / "run" / "nodes" / SERVERS[0]).items()
+    log = [decode_entry(msgspec.msgpack.decode(row)[1]) for (at, _), row in rows if at == "log"]
+    assert any(isinstance(entry, SealGroup) for entry in log), "no steps have shared a sum"
+    return [*_about_a_run(SITES[1]), f"pt2-scores run --hospital {SITES[1]}"]
 
 
 def kits(asker: Asker) -> list[str]:
@@ -151,6 +166,23 @@ def kits(asker: Asker) -> list[str]:
     ]
 
 
+@contextlib.contextmanager
+def _begun(asker: Asker) -> Iterator[subprocess.Popen[bytes]]:
+    """Starts the project's run, and waits until it has saved some steps."""
+    command = [*asker.program, "run", "job.toml", "--dir", "run"]
+    with subprocess.Popen(command, cwd=asker.home) as launcher:
+        try:
+            wait_until(lambda: _saved(asker) > 5)
+            yield launcher
+        finally:
+            launcher.kill()  # and its nodes die with it
+
+
+def _saved(asker: Asker) -> int:
+    history = asker.home / "run" / "history" / f"{SITES[1]}.jsonl"
+    return history.read_text().count('"saved"') if history.exists() else 0
+
+
 def _scans(asker: Asker) -> str:
     return projects.SCANS if asker.knows_own_window else projects.BARE_SCANS
 
@@ -162,7 +194,16 @@ def _about_a_run(site: str) -> list[str]:
 
 MAKERS: dict[str, Callable[[Asker], list[str]]] = {
     maker.__name__.replace("_", "-"): maker
-    for maker in (stand_in, network, interrupted, pruned, one_model, probabilities, kits)
+    for maker in (
+        stand_in,
+        network,
+        interrupted,
+        pruned,
+        one_model,
+        probabilities,
+        large_trunk,
+        kits,
+    )
 }
 
 
@@ -170,6 +211,9 @@ def make(name: str, program: list[str], scratch: Path, out: Path) -> None:
     """The answers come from an unpacked copy, as commands leave files behind."""
     projects.write_project(home := scratch / name)
     questions = MAKERS[name](Asker(home, program))
+    # `tar` looks for holes only in files that have some. This halves what most tests unpack.
+    digging = "-size", "+1M", "-exec", "fallocate", "--dig-holes", "{}", ";"
+    subprocess.run(["find", home, "-type", "f", *digging], check=True)
     packing = "--sparse", "--hole-detection=raw", "--sort=name", "--exclude=__pycache__"
     nobody = "--owner=0", "--group=0", "--numeric-owner"
     packed = subprocess.check_output(["tar", "-c", *packing, *nobody, "-C", home, "."])

@@ -46,6 +46,33 @@ def build(setting):
         loss=lambda chances, labels: -(labels * (chances + 1e-7).log()).sum(1).mean(),
     )
 """
+# Its trunk is large enough for steps to share sums. Nearly all of it stays zero, and packs small.
+LARGE_NETWORK = """import torch
+from torch import nn
+
+from splitledger import SplitNetwork
+
+
+class Ballast(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.weight = nn.Parameter(torch.zeros(1_600_000))
+
+    def forward(self, features):
+        return features + self.weight[:8]
+
+
+def build(setting):
+    return SplitNetwork(
+        bottom=nn.Sequential(nn.Conv2d(1, 16, 2, 2), nn.BatchNorm2d(16), nn.ReLU()),
+        trunk=nn.Sequential(
+            nn.Conv2d(16, 4, 4, 4), nn.BatchNorm2d(4), nn.ReLU(),
+            nn.Flatten(), nn.Linear(16, 8), Ballast(),
+        ),
+        head=nn.Linear(8, setting.findings),
+        input_shape=(1, 16, 16),
+    )
+"""
 _STUDIES = dict(zip(SITES, (40, 56), strict=True))
 _SUFFIXES = ".png", ".dcm", ".jpg", ".tif", ".nii.gz"
 FROZEN = "[training]", *(f"{part}_learning_rate = 0" for part in ("bottom", "trunk", "head"))

@@ -9,7 +9,7 @@ from splitledger.protocol.release import VERSION
 from tests.repository import ROOT
 
 # Of each release whose folders must open.
-COMMITS = {"0.2.0": "90df1a59", "0.3.0": "3f33f931", "0.4.0": "c7274107"}
+COMMITS = {"0.2.0": "90df1a59", "0.3.0": "3f33f931", "0.4.0": "c7274107", "0.5.0": "e7328ca2"}
 EARLIER = [release for release in COMMITS if release != VERSION]  # from which one can upgrade
 
 

@@ -24,7 +24,7 @@ def test_every_command_answers_about_the_kits_as_the_release_did(
     with serving(asker) as alliance:
         alliance.until("unfinished", "finished")
         for words, then in answers.items():
-            assert_includes(asker.answer(*words.split()), then, words)
+            assert_includes(asker.answer(*words.split()), then, f"{words} of {release}")
         refused = asker.run("verify", "stolen", statuses=(3,))
         assert "revoked" in refused.stderr
 

@@ -21,12 +21,14 @@ from tests.stored.folders import (
 RUNS = [
     (path.parent.name, path.stem) for path in sorted(STORED.glob("*/*.json")) if path.stem != "kits"
 ]
+REBUILT_BY = {"stand-in": "job.toml", "network": "run/job.toml", "large-trunk": "job.toml"}
 
 
 @pytest.mark.parametrize(("release", "name"), RUNS)
 def test_every_command_answers_as_the_release_did(tmp_path: Path, release: str, name: str) -> None:
     for words, then in unpack(name, tmp_path, release).items():
-        assert_includes(Asker(tmp_path).answer(*asked(name, words)), then, words)
+        now = Asker(tmp_path).answer(*asked(name, words))
+        assert_includes(now, then, f"{words} of {release}")
 
 
 @pytest.mark.parametrize("job_file", ["job.toml", "run/job.toml"])
@@ -43,17 +45,14 @@ def test_an_interrupted_run_resumes(tmp_path: Path, release: str, job_file: str)
     assert asker.answer(*export.split(), "--snapshot", "0") == then[export]
 
 
-@pytest.mark.parametrize(
-    ("name", "job_file"), [("stand-in", "job.toml"), ("network", "run/job.toml")]
-)
-@each_release
+@pytest.mark.parametrize(("release", "name"), [run for run in RUNS if run[1] in REBUILT_BY])
 def test_a_hospital_of_a_finished_run_rebuilds_the_same_model(
-    tmp_path: Path, release: str, name: str, job_file: str
+    tmp_path: Path, release: str, name: str
 ) -> None:
     then, asker = unpack(name, tmp_path, release), Asker(tmp_path)
     [export] = [words for words in then if words.startswith("export")]
     (tmp_path / "run" / "nodes" / export.split()[-1]).rename(tmp_path / "lost")
-    asker.run("run", job_file, "--dir", "run")
+    asker.run("run", REBUILT_BY[name], "--dir", "run")
     assert asker.answer(*export.split()) == then[export]
 
 
