@@ -874,3 +874,37 @@ No scenario reaches a renewal of the ledger's cluster, two lost drops, or a rest
 
 No row was dropped, and no limit was raised. R7 now also needs splitledger's norms for the same bits. A drop narrows BR4, C2 and R1, and a step that was saved wrongly narrows R1 and N2. Both cases are new in 0.5.
 B12 and L12 are reworded for pieces, and ask as much as before. The test that 6fbf143a replaced is as strict as before.
+
+## The check of release 0.5.0, with seed 9203
+
+A model that wrote none of the code played all 57 scenarios on the frozen source, e7328ca2. With five second plays, they covered 209 of the list's 346 rows, through 813 faults and 79,580 saved steps.
+**No play lost a saved step or gave a wrong weight, apart from the wrong steps that `months` plants and W1 allows. M12 broke by the product, W8 by the checker, and six rows by time.**
+
+The processor was an AMD EPYC with AVX-512. The untimed scenarios had about 1.4 cores each, at loads of 130 to 320. For the first 11 minutes, a run of the test suite took a part of those cores too.
+The timed ones had three or four cores of their own, but shared the disk. So no gap was timed on a quiet machine, and no duration here says how fast the product is.
+
+Nothing broke in the first plays of 52 scenarios. The numbers are seconds: `partitions` 1,468, `refusals` 1,379, `guides` 1,145, `groups` 1,041, `upgrade-0.4.0` 1,005, `faults` 984, `restore` 830, `own-limits` 830, `torn` 689, `mistakes` 682, `long-link` 667, `queue` 608, `prune-to-fit` 606, `revoked-keys` 520, `cancels` 518, `no-consent` 498, `upgrade-0.3.0` 476, `newcomers` 475, `late-zones` 467, `upgrade-queue-0.4.0` 461, `new-servers` 429, `recover-jobs` 427, `shared` 426, `giving-way` 423, `old-queues` 421, `two-members` 398, `no-ledger` 396, `stale-job` 378, `short-epochs` 370, `old-consent` 347, `checkpoints` 343, `flipped-bit` 339, `lost-zone` 337, `prune-by-hand` 337, `upgrade-0.2.0` 336, `absences` 332, `launcher` 324, `old-queue` 319, `recover` 308, `side-by-side` 297, `one-model` 280, `upgrade-queue-0.3.0` 274, `torn-tiles` 255, `standby` 232, `slow-nodes` 214, `upgrade-queue-0.2.0` 196, `replaced-member` 163, `full-disks` 154, `lost-part` 142, `stall-two-steps` 118, `stall-several` 110, `stall-one-step` 87.
+
+A second play of a scenario had the same seed. It is a diagnosis, and does not replace the first.
+
+| Scenario | Rows | What happened | Second play |
+|---|---|---|---|
+| `months` | **M8,** by time | The faults struck three members in turn, and a killed one needed up to 41 s to start. So the ledger hardly committed for five minutes, and the play ended after 213 steps. | It broke the next two rows, and no other, in 1,117 s. |
+| `months`, second play | **M12** | Two members' etcds [went from 38 and 39 MiB to 58 and 57](bugs/a-servers-memory-rises-as-it-warms-up.md#a-members-etcd). The one server that was weighed twice went from 69 to 79 MiB, which the row allows. | |
+| `months`, second play | **W8,** by the checker | `replay` exited 1, but the record named no step of the faulty server. See below. | |
+| `restored-drop` | **P2, P10,** by time | The checker ended a `drop` as hung after 200 s, which it calls an error. `drop` waits up to 600 s for a checkpoint, and prints nothing meanwhile. Two of the three servers were struck eight times in that wait, and needed 10 to 20 s for a start. The repeated command exited 0. | Nothing broke, in 780 s. |
+| `scores` | **S11,** by time | `run` had saved 477 of 516 steps, and was still saving 2.5 a second. | Nothing broke, in 720 s. |
+| `prune` | **L4,** by time | The job had saved 568 of 1,604 steps, and was still saving about two a second. | Nothing broke, in 607 s. |
+| `partial-cuts` | **L18,** by time | A hospital went from 5.6 to 4.3 steps a second beside a slow server, where 4.5 are promised. In those seconds, a third of the machine's time had a process waiting for the disk. | Nothing broke, in 358 s. |
+
+All but the last of the breaks by time came while the suite shared the cores. We put them down to a lack of processor time, and the last to the disk. The second plays support that, and do not prove it.
+
+### What is wrong with the checker
+
+Neither fault is mended, as no time was left to play a changed checker and to have another reader check it.
+
+- **`Rig.call` keeps only the last 1,500 characters of a command's errors.** `replay` had printed 2,823, so the record lost the first lines, which named the wrong steps. We ran `replay` again on the kept disks.
+  Its first line names a step of the faulty server, and with that output the judge passes W8. The same cut could hide a traceback's first line from P10, so the record should keep everything.
+- **In `guides`, B3 missed the forgery of a link that carries twice as much.** The judge allows 20 kB a second for keepalives. In a play of 1,145 s that is 23 MB, and the hospital had sent 25 MB. So B3 proves little in so slow a play.
+
+Since the last check, 131c9749 has added an exception to the last column of W1: a faulty server may save more than 100 steps where slow hospitals leave it no memory for a check. That narrows the row, and the judge still allows only 100.

@@ -19,3 +19,9 @@ So we take the rise for caches and pools that keep the size of their busiest mom
 **Why it is open.** To release tcmalloc's free pages gave back only 4 MiB. Smaller caches for its threads were not tried, and might slow every step. The row was not eased.
 
 **Test.** The drill in `tests/promises/test_level_memory.py`, which is expected to fail. It plays `months`, which takes about half an hour.
+
+## A member's etcd
+
+In [a later play](../promises.md#the-check-of-release-050-with-seed-9203), the server stayed within the row, but two members' etcds went from 38 and 39 MiB to 58 and 57.
+Members never let etcd cut Raft's log, which it also keeps in memory, so we expect it to grow with every write until the ledger renews itself.
+[An earlier measurement](../earlier-results.md) found 213 and 223 MiB just before a renewal. So that memory has a bound, but it is not level, and M12 breaks by it too. We did not probe these two processes.
