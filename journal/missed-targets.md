@@ -7,12 +7,13 @@ We set these targets for this release or an earlier release, and did not reach t
 | ResNet-50 on 16 servers, and ViT-B/16 on one machine, reach 85% of their passes alone. | ResNet-50 reaches [68%](results-before-0.5.md#large-networks). ViT-B/16 reaches [64%](busy-cores.md#vit-b16): 7.6 of 11.8 studies a second, over 518 s on 32 cores of a virtual AMD Zen 3. That job had only 590 steps, 2 trunk servers and 3 hospitals, so that it fitted a disk of 78 GiB. |
 | With shared sums, both reach that 85% on one machine. | They reach [71% and 55% on three cores](fast-rounds.md#real-networks-at-224-pixels-on-three-cores). |
 | An epoch of the main job with ResNet-50 takes 25 minutes on 16 servers of 64 cores. | It has not been run. In [a simulation](fast-rounds.md#the-real-code-on-sixteen-simulated-servers), rounds carry 95 steps a second, and the job's first 2% make 73, which would be 23 minutes. |
-| On one machine of 32 cores, the main job makes 1.5 times the steps a second of release 0.4. | It makes [1.03 times as many](full-machine.md#compared-with-040), on a Zen 3. |
+| On one machine of 32 cores, the main job makes 1.5 times the steps a second of release 0.4. | It makes [1.00 to 1.03 times as many](release-0.5-figures.md#compared-with-040), on a Zen 3. |
 | On separate machines, the main job is twice as quick as with release 0.4. | It is [1.12 to 1.18 times as quick](release-0.5-apart.md#in-turn-with-040) while all hospitals train, and no quicker to its end. |
 | On separate machines, the epoch takes at most 1.25 times as long as its bytes, and no healthy hospital waits over 4 s. | Nine hospitals of ten took [1.8 times as long, and the longest gap was 6.8 s](release-0.5-apart.md#the-whole-job). The job took 3.9 times as long with a lost machine, and [3.0 times](where-the-time-goes.md#the-whole-job) in an earlier run without one. |
 | The main job is twice as quick as the best alternative. | On one machine it has [1.3 times the speed of NVIDIA FLARE, and 0.6 times that of torch RPC](release-0.5-figures.md#beside-the-first-working-version-and-other-frameworks), which has no TLS. |
 | The longest gap and the staleness are no worse than with release 0.4. | On one full machine [both are worse](full-machine.md#compared-with-040). |
 | With 25, 100 and 1,000 Mbit/s in one job, each hospital gets 90% of plain TCP's speed. | The thinnest gets [88%](../docs/reference/measurements.md#speed). |
+| Each open bug has a strict xfail. | Three have none: [a thin link at the ledger's leader](bugs/a-thin-link-at-the-leader.md), [a small site's wait on a full machine](bugs/a-small-site-waits-on-a-full-machine.md), and a memory budget of under 128 MiB. |
 | The step's code is shorter than in release 0.4. | It is longer. |
 | `run` serves a trial as `serve` does. | That was [built, but not merged](unmerged.md). |
 | A server's memory stays level through the drill of a long job. | It [rises by some 25 MiB](bugs/a-servers-memory-rises-as-it-warms-up.md). |
