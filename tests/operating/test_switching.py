@@ -82,6 +82,28 @@ class Sites(Alliance):
     def until_switched(self, *names: str) -> None:
         wait_until(lambda: all(map(self.has_switched, names)))
 
+    def saved_steps(self) -> int:
+        """As the servers count them, once one answers."""
+        counts = []
+
+        def is_shown() -> bool:
+            counts.extend(re.findall(r"^run \w+: saved (\d+) of", self.status(), re.MULTILINE))
+            return bool(counts)
+
+        wait_until(is_shown)
+        return int(counts[0])
+
+    def until_snapshot_after(self, steps: int, awaited: str) -> int:
+        """Returns the number of the first such snapshot, once it waits only for that site."""
+        line, numbers = rf"snapshot (\d+), at step (\d+): pending, waiting for {awaited}\n", []
+
+        def is_shown() -> bool:
+            numbers.extend(int(n) for n, at in re.findall(line, self.status()) if int(at) > steps)
+            return bool(numbers)
+
+        wait_until(is_shown)
+        return numbers[0]
+
     def stop_and_check(self) -> None:
         self.asker.run("stop", "alliance")
         self.until("first", "finished")
@@ -131,19 +153,22 @@ def test_one_order_switches_the_nodes_that_are_ready_and_the_others_follow(tmp_p
         sites.until_switched(PROMPT, SERVERS[0], MEMBERS[0])
         assert sites.said_by(PROMPT).count("as ordered") == 1  # so its restart needed no server
 
+        # If both sites have seemed late for some seconds, the switch has a snapshot too.
+        paused_steps = sites.saved_steps()
         wait_until(lambda: operator.run("resume", "alliance", statuses=(0, 1)).returncode == 0)
-        wait_until(lambda: f"pending, waiting for {LATE}\n" in sites.status())
+        number = sites.until_snapshot_after(paused_steps, awaited=LATE)
+        assert number <= 1
         assert re.search(rf"{PROMPT}: saved (\d+) of \1 steps", sites.status())
         assert not sites.has_switched(LATE)
         shown = operator.run("upgrade", "alliance").stdout
         assert f"with the servers' release: {LATE}\n" in shown and "has been ordered" in shown
         assert "the operator has ordered" in sites.said_by(LATE)
         own = "export", f"machines/{PROMPT}", "--trunk", "trunk.safetensors", "--out", "own.pt2"
-        for_the_site = "--snapshot", 0, "--hospital", PROMPT, "--out", "trunk.safetensors"
+        for_the_site = "--snapshot", number, "--hospital", PROMPT, "--out", "trunk.safetensors"
         operator.run("export", "alliance", *for_the_site)
-        assert "`--snapshot 0`" in sites.at(PROMPT).run(*own, statuses=(1,)).stderr
-        sites.at(PROMPT).run(*own, "--snapshot", 0)
-        predict = "predict", f"machines/{PROMPT}", "new", "--snapshot", 0
+        assert f"`--snapshot {number}`" in sites.at(PROMPT).run(*own, statuses=(1,)).stderr
+        sites.at(PROMPT).run(*own, "--snapshot", number)
+        predict = "predict", f"machines/{PROMPT}", "new", "--snapshot", number
         early = sites.at(PROMPT).run(*predict).stdout
 
         sites.program_at(LATE).unlink()
