@@ -193,6 +193,29 @@ About half a core is upkeep that does not grow with the steps. The projection ta
 not shown.** The largest loss is the servers' other work, at about 0.9 s a step for ResNet-50 and 5.5 s for the ViT. That is mostly the three copies of a lone gradient, which
 [groups](shared-sums.md) share once steps are frequent. The projection has no groups, and only a run on 32 cores can say what they gain.
 
+## On 32 cores, the default jobs did not fit the disk
+
+We tried to measure the share on 32 cores of a virtual Zen 3 with 128 GiB of memory and 77.6 GiB of free disk, with f50fe706. **No job started, so the share on 32 cores is still not known.**
+`python -m benchmarks.networks NETWORK --measure cluster` makes a job of 4,800 steps, with 8 hospitals, 3 servers and mirrors. `run` refused both networks' jobs, as all three servers keep their history on that one disk.
+
+| by the message of `run` | ResNet-50 | ViT-B/16 |
+|---|---|---|
+| disk that the default job may need | 79.7 GiB | 266.3 GiB |
+| the `disks.history_mib` that it suggests | 5390 | 13327 |
+| disk needed with that setting | 29.7 GiB | 67.2 GiB |
+
+**So the ViT's default job does not run on a disk of 70 GiB, which was a target.** By that estimate it fits once the history is pruned. We tried it again with the 13306 of [earlier runs](slow-disks.md), which is now refused as too low.
+The next attempt needs `--set disks.history_mib=` with the values above.
+
+Only the passes alone were timed, with `--measure passes`. The host was busy during most of these runs.
+
+| the passes alone | studies a second | CPU s a pass |
+|---|---|---|
+| ResNet-50, with one thread a pass | 54.8, 41.3, 59.1 | 18.6, 22.0, 17.4 |
+| ViT-B/16, with two | 9.3, 8.5 | 94, 103 |
+
+Only ResNet-50's last run had a quiet host. On a quiet one, the job would therefore need about 50 studies a second for 85%.
+
 ## What is left
 
 - Subtotals could flow through the adders in a chain, chunk by chunk. An applier would then take in 1 W and not 6, with the same bits. Rounds of 47 steps cannot reach 85 a second without it.
