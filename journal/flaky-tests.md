@@ -12,6 +12,7 @@ suite cannot find a test that fails once in a hundred runs. So we read the tests
 | A flood of TLS hellos stayed within its share of the time on a busy machine. | It failed once on overloaded cores. | The test counts the processor's time. |
 | A test needed two nodes to start again between a kill of 1 s and a blackout. | The blackout came 1.4 s after the kill on five cores, and comes sooner on more. | The kill ends within the election, before which no step can be saved. |
 | The switching test took the first pending snapshot for the one after the ready site's last step. | It failed once in the whole suite, when the switch itself had led to a snapshot. | It waits for the first snapshot after the pause, and allows one before. It passes with and without that one. |
+| The simulator's tasks share the test's context, and left a payload's purpose set in it. | A later test of the egress record failed once in that worker. Three tests of seeds were seen to leave a purpose. | Each test begins with the product's context variables at their defaults. |
 | A job could end before a test's command or snapshot had arrived. | Reading, in several tests. | A hospital is held until then. |
 | `submit` fails at once while no server listens. | Reading, in eight tests. | They wait until the queue answers. |
 | Another test could take Orthanc's port while Orthanc was down. | Reading. | The port comes from `free_addresses`. |
