@@ -195,7 +195,7 @@ not shown.** The largest loss is the servers' other work, at about 0.9 s a step 
 
 ## On 32 cores, the default jobs did not fit the disk
 
-We tried to measure the share on 32 cores of a virtual Zen 3 with 128 GiB of memory and 77.6 GiB of free disk, with f50fe706. **No job started, so the share on 32 cores is still not known.**
+We tried to measure the share on 32 cores of a virtual Zen 3 with 128 GiB of memory and 77.6 GiB of free disk, with f50fe706. **No job started in this first attempt.**
 `python -m benchmarks.networks NETWORK --measure cluster` makes a job of 4,800 steps, with 8 hospitals, 3 servers and mirrors. `run` refused both networks' jobs, as all three servers keep their history on that one disk.
 
 | by the message of `run` | ResNet-50 | ViT-B/16 |
@@ -205,7 +205,7 @@ We tried to measure the share on 32 cores of a virtual Zen 3 with 128 GiB of mem
 | disk needed with that setting | 29.7 GiB | 67.2 GiB |
 
 **So the ViT's default job does not run on a disk of 70 GiB, which was a target.** By that estimate it fits once the history is pruned. We tried it again with the 13306 of [earlier runs](slow-disks.md), which is now refused as too low.
-The next attempt needs `--set disks.history_mib=` with the values above.
+The [second attempt](#on-32-cores-with-the-history-pruned) used the values above.
 
 Only the passes alone were timed, with `--measure passes`. The host was busy during most of these runs.
 
@@ -215,6 +215,35 @@ Only the passes alone were timed, with `--measure passes`. The host was busy dur
 | ViT-B/16, with two | 9.3, 8.5 | 94, 103 |
 
 Only ResNet-50's last run had a quiet host. On a quiet one, the job would therefore need about 50 studies a second for 85%.
+
+## On 32 cores, with the history pruned
+
+Each of these commands ran once, with 7ffa9032, on 32 cores of a virtual Zen 3 with 128 GiB of memory and 78 GiB of free disk. The host was quiet. Neither job was verified or replayed.
+
+```sh
+python -m benchmarks.networks resnet50 --set disks.history_mib=5390 --seconds 180 --measure cluster passes
+python -m benchmarks.networks vit-b16 --set disks.history_mib=13327 --warm-rounds 1 --seconds 180 --measure cluster
+python -m benchmarks.networks vit-b16 --set disks.history_mib=13327 --seconds 50 --measure passes
+```
+
+**Both jobs ran, but we have no share for either, as our own time limits ended both runs of the passes alone.** We had allowed 540 s for the first command, and 107 s were left for the third.
+ResNet-50's job had been timed by then. But we kept only the end of each output, and the interrupt's traceback filled it, so **ResNet-50's figures are lost**.
+Another attempt should keep the whole output, time the passes with a command of their own, and allow about half an hour.
+
+The ViT's job had 8 hospitals and 3 servers. It got 4 threads a pass, 11 in flight and rounds of 24 steps. We timed only two rounds, which took 201 s and followed one round of warming up.
+
+| ViT-B/16 | |
+|---|---|
+| studies a second, in rounds | 7.59 |
+| cores: passes, rounds, servers' other work | 24.99, 0.93, 1.87 |
+| cores: hospitals, ledger, launcher, idle | 0.51, 0.86, 0.21, 2.48 |
+| CPU s a pass | 105 |
+| steps a stored sum | 1.0 |
+| memory of all processes, and disk used at the end | 83.8 GiB, 15.2 GiB |
+
+**The 85% is not shown.** The passes had 78% of the cores, so the job could reach 85% only if a pass cost less in it than alone. Every step still went alone, so groups gained nothing.
+The rate is that of [the earlier job with two servers](busy-cores.md#vit-b16), which made 7.61. It is 64% of the 11.81 that the passes alone made then, with older code and in another virtual machine.
+It would be 82% and 89% of the 9.3 and 8.5 above, but a busy host had slowed those runs.
 
 ## What is left
 

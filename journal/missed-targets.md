@@ -5,8 +5,8 @@ We set these targets for this release or an earlier release, and did not reach t
 | Target | Result |
 |---|---|
 | ResNet-50 on 16 servers, and ViT-B/16 on one machine, reach 85% of their passes alone. | ResNet-50 reaches [68%](results-before-0.5.md#large-networks). ViT-B/16 reaches [64%](busy-cores.md#vit-b16): 7.6 of 11.8 studies a second, over 518 s on 32 cores of a virtual AMD Zen 3. That job had only 590 steps, 2 trunk servers and 3 hospitals, so that it fitted a disk of 78 GiB. |
-| With shared sums, both reach that 85% on one machine. | They reach [71% and 55% on three cores](fast-rounds.md#real-networks-at-224-pixels-on-three-cores). We have no figure for 32 cores. |
-| ViT-B/16's default job runs with three servers on a disk of 70 GiB. | `run` asks for [266 GiB, or 67 GiB if the history is pruned](fast-rounds.md#on-32-cores-the-default-jobs-did-not-fit-the-disk). |
+| With shared sums, both reach that 85% on one machine. | They reach [71% and 55% on three cores](fast-rounds.md#real-networks-at-224-pixels-on-three-cores). On 32 cores, ViT-B/16 made [7.59 studies a second in one short run](fast-rounds.md#on-32-cores-with-the-history-pruned), and its passes had 78% of the cores. The passes alone were not timed beside it, so we have no share. We have no figure for ResNet-50 on 32 cores. |
+| ViT-B/16's default job runs with three servers on a disk of 70 GiB. | `run` asks for [266 GiB, or 67 GiB if the history is pruned](fast-rounds.md#on-32-cores-the-default-jobs-did-not-fit-the-disk). With the history pruned, its first three rounds [ran on a disk of 78 GiB](fast-rounds.md#on-32-cores-with-the-history-pruned). |
 | An epoch of the main job with ResNet-50 takes 25 minutes on 16 servers of 64 cores. | It has not been run. In [a simulation](fast-rounds.md#the-real-code-on-sixteen-simulated-servers), rounds carry 95 steps a second, and the job's first 2% make 73, which would be 23 minutes. |
 | On one machine of 32 cores, the main job makes 1.5 times the steps a second of release 0.4. | It makes [1.00 to 1.03 times as many](release-0.5-figures.md#compared-with-040), on a Zen 3. |
 | On separate machines, the main job is twice as quick as with release 0.4. | It is [1.12 to 1.18 times as quick](release-0.5-apart.md#in-turn-with-040) while all hospitals train, and no quicker to its end. |
