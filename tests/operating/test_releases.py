@@ -44,7 +44,7 @@ def test_a_log_is_read_by_any_release_that_has_the_versions_of_its_job() -> None
     new = Job(studies=(32,))
     logged = Begin(new.with_versions(FIRST).identity(), "numerics", release=OTHER)
     logged.require(Begin(new.with_versions(FIRST).identity(), "numerics"))
-    with pytest.raises(FatalError, match=r"`versions\.rules` is not set there, and 4 here"):
+    with pytest.raises(FatalError, match=r"`versions\.rules` is not set there, and 5 here"):
         logged.require(Begin(new.identity(), "numerics"))
 
 

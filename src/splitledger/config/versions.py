@@ -19,7 +19,7 @@ from msgspec import Meta
 from splitledger.config.files import Section
 from splitledger.errors import BadInputError
 
-FOLDER_FORMAT = 8
+FOLDER_FORMAT = 9
 OLDEST_FORMAT = 5  # of release 0.2.0, which recorded no versions
 LOGBOOK = Path("launcher", "memory.json")  # in a folder that `run` has made
 FROM_A_LATER_RELEASE = (
@@ -40,7 +40,8 @@ class Versions(Section, frozen=True, kw_only=True):
 FIRST = Versions(rules=1, arithmetic=1)  # of release 0.2.0
 SECOND = Versions(rules=2, arithmetic=2)  # of release 0.3.0
 THIRD = Versions(rules=3, arithmetic=3)  # of release 0.4.0
-NEWEST = Versions(rules=4, arithmetic=4)
+FOURTH = Versions(rules=4, arithmetic=4)  # of release 0.5.0
+NEWEST = Versions(rules=5, arithmetic=5)
 UNRECORDED = Versions(rules=0, arithmetic=0)  # no file can say this
 
 

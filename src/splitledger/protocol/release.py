@@ -12,10 +12,10 @@ from typing import Annotated, NamedTuple, cast
 
 from msgspec import Meta
 
-VERSION = "0.5.0"
+VERSION = "0.6.0"
 # Of `VERSION`. A node tells these, as no text may leave a hospital.
 NUMBERS = cast(tuple[int, int, int], tuple(map(int, VERSION.split(".")[:3])))
-WIRE = 17  # raised with every change to a message, and with every new kind of entry or notice
+WIRE = 18  # raised with every change to a message, and with every new kind of entry or notice
 RELEASE = f"splitledger {VERSION} (wire {WIRE})"  # no release may change this form
 WIRE_LABEL = f"splitledger with wire {WIRE}"
 QUEUE = "queue"  # in place of a job, on the connections that tell which jobs there are
