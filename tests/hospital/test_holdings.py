@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import shutil
+import sqlite3
 from pathlib import Path
 from unittest import mock
 
@@ -11,6 +12,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from splitledger.audit.disks import read_records
 from splitledger.config.files import write_toml
 from splitledger.config.job import Disks, Job
 from splitledger.config.node import load_node
@@ -277,3 +279,17 @@ def test_mirrors_models_and_code_are_checked_as_they_are_on_the_disk(tmp_path, m
     ):
         path.write_bytes(b"as it was written")
         assert size_of() == len(b"decayed")
+
+
+def test_records_that_a_crash_has_left_half_made_lock_no_rewound_hospital_out(config):
+    asyncio.run(rewind(config, None))
+    for path in Path(config.state).glob("records.sqlite*"):
+        path.unlink()
+    with contextlib.closing(sqlite3.connect(first := Path(config.state, "first"))) as making:
+        making.executescript("PRAGMA cache_size = 1; BEGIN; CREATE TABLE t (c)")
+        making.executemany("INSERT INTO t VALUES (?)", [[bytes(4096)]] * 40)
+        for suffix in "", "-journal":
+            shutil.copy(f"{first}{suffix}", Path(config.state, f"records.sqlite{suffix}"))
+    assert read_records(Path(config.state)) == {}
+    asyncio.run(rewind(config, None))
+    assert asyncio.run(rows_of(config, REWOUND)) == [(REWOUND, 0, checkpoint(3))]

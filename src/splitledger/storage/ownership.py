@@ -13,13 +13,7 @@ from pathlib import Path
 from splitledger.errors import StartAgainError
 from splitledger.protocol.ports import DamagedError
 from splitledger.storage.files import files_in, move_aside, read_line, with_checksum, write_durably
-from splitledger.storage.records import (
-    RecordImage,
-    RecordReader,
-    SqliteRecords,
-    record_files,
-    records_path,
-)
+from splitledger.storage.records import RecordImage, RecordReader, SqliteRecords, record_files
 from splitledger.system.concurrency import Waits
 
 log = logging.getLogger(__name__)
@@ -84,9 +78,8 @@ def _take_over(state: Path, own: str) -> None:
 
 
 def _owner_on_record(state: Path) -> str | None:
-    """SQLite takes a failed read for damage, and cannot read records that are only half made."""
-    is_half_made = Path(f"{records_path(state)}-journal").exists()
-    for reader in [RecordImage] if is_half_made else [RecordReader, RecordImage]:
+    """SQLite takes a failed read for damage."""
+    for reader in RecordReader, RecordImage:
         with contextlib.suppress(DamagedError), contextlib.closing(reader(state)) as records:
             return (records.read(*OWNER_KEY) or b"").decode()
     return None

@@ -79,6 +79,11 @@ def records_path(state: Path) -> Path:
     return state / "records.sqlite"
 
 
+def _is_half_made(path: Path) -> bool:
+    """Only the first commit has this journal, which no reader can roll back. It has no record."""
+    return Path(f"{path}-journal").exists()
+
+
 class RecordReader:
     """Reads a node's records, also while the node runs."""
 
@@ -86,6 +91,10 @@ class RecordReader:
         self._path = records_path(state)
         if not self._path.exists():
             raise DamagedError(f"{self._path} is missing")
+        if _is_half_made(self._path):
+            self._reader = sqlite3.connect(":memory:")
+            self._reader.execute(_TABLE)
+            return
         with _classified(self._path):
             self._reader = sqlite3.connect(f"{self._path.absolute().as_uri()}?mode=ro", uri=True)
 
