@@ -42,9 +42,11 @@ class Kept(msgspec.Struct, frozen=True):
     """The hospital's records from just after the last saved step that read a dropped study."""
 
     saved: Batches
-    rewinds: int  # how often the job had been rewound. A later `rewind` makes these false.
+    rewinds: int  # how often the job had been rewound. After another, the log must confirm these.
     checkpoint: bytes
     snapshots: list[tuple[int, bytes]]  # the checkpoint at each
+    parts: dict[int, bytes] = {}  # by snapshot, where that checkpoint was damaged
+    pauses: list[bytes] = []  # the checkpoints with steps that ended in a pause, after its snapshot
 
 
 class Replaced(msgspec.Struct, frozen=True):

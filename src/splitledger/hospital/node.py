@@ -23,6 +23,7 @@ from splitledger.config.job import Job
 from splitledger.config.limits import Limits
 from splitledger.config.policy import Policy
 from splitledger.config.timing import ANSWER_S, FOLLOW_APART_S, NO_NEWS_S
+from splitledger.data.drops import Kept
 from splitledger.errors import (
     ClosedError,
     DroppedError,
@@ -51,6 +52,7 @@ from splitledger.hospital.settling import Settler
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.starts import (
     go_on_from_a_start,
+    go_on_from_what_is_kept,
     keep_end_of_pause,
     keep_start,
     keeps_starts,
@@ -125,6 +127,7 @@ class HospitalPorts:
     # Is told the tally of each earlier `Join`, and raises if its site lacks those drops. If others
     # have stood in since then for studies that are still pending, it returns their `take_drop`.
     drop_at: Callable[[bytes], Callable[[Batches], None] | None] = lambda tally: None
+    unconfirmed: Kept | None = None  # what a drop kept before the job was last rewound
     mirror: MirrorFiles | None = None
     job_records: JobRecords | None = None
     # Raises if this batch has a study that has changed, and that is not accepted yet.
@@ -132,7 +135,7 @@ class HospitalPorts:
     knows_its_studies: Callable[[], bool] = lambda: True  # as they were, so it notices any change
     stamp_of: Callable[[int], bytes] = lambda batch: b""  # stands for the studies in that batch
     inputs_of: Callable[[int], bytes] = lambda batch: b""  # likewise, and a drop changes it too
-    # Is called before it shares a score that counts towards the best epoch.
+    # Is called before it shares any score.
     note_judged: Callable[[], bytes] = lambda: b""  # returns the held-out studies' digest
     # Is called whenever it finds that the log has taken its secret.
     note_joined: Callable[[], None] = lambda: None
@@ -260,6 +263,7 @@ class Hospital:
 
         async def catch_up() -> None:
             try:
+                await self._go_on_from_what_is_kept()
                 await self._mend_parts(sorted(self.state.parts))
                 async with self._rebuilder:
                     await race(self._follow(), self._changed.until(lambda: self._is_caught_up))
@@ -270,6 +274,8 @@ class Hospital:
                         "its snapshots is pruned. Restore a copy of its mirror or its state folder."
                     ) from None
             await self._checkpoint()
+            if self._take_drop:
+                self._take_drop(self.state.batches)
 
         await self._resume()
         beside = [self.limiting.keep_looking()] if self._ports.limits else []
@@ -311,7 +317,12 @@ class Hospital:
                 lost.append(snapshot)  # at once, as mending a later part may ask for this one
         self._mirror.lost_parts = lost
 
+    async def _go_on_from_what_is_kept(self) -> None:
+        if kept := self._ports.unconfirmed:
+            await go_on_from_what_is_kept(kept, self.state, self._ports.records, self._home)
+
     async def _train(self) -> None:
+        await self._go_on_from_what_is_kept()
         await self._mend_parts(
             sorted(self.state.parts) if self.state.scored else self._store.to_check()
         )
@@ -343,8 +354,9 @@ class Hospital:
             await self._join(self.state.incarnation)
         self._ports.accept_studies(self.state.batches)
         if self._take_drop:
-            self._store.is_checkpoint_wanted = True
-            await self._changed.until(lambda: self._store.checkpointed_steps == self.state.applied)
+            await self._parts.check()  # as no part can be computed again afterwards
+            self._store.is_checkpoint_wanted, heard = True, self.state.heard
+            await self._changed.until(lambda: self._store.checkpointed_facts >= heard)
             self._take_drop(self.state.batches)
             self._take_drop = None
         await race(
@@ -522,6 +534,11 @@ class Hospital:
             log.info("the run has been %s", "paused" if paused else "resumed")
         self.state.paused = paused
 
+    async def _keep_end_of_pause(self) -> None:
+        """Pruning or a drop may later keep it from computing the last steps before a backup."""
+        if self._keeps_starts or self._job.data.findings:
+            await keep_end_of_pause(self.state, self._ports.records)
+
     def _note_speed(self, bytes_s: float) -> None:
         """Under a lower limit, the leases that it has measured would run out, and double slowly."""
         step_bytes = self._job.batch_size * self._model.cut.both_ways_bytes
@@ -575,6 +592,8 @@ class Hospital:
                 break
             if isinstance(item.fact, Joined):
                 await self._drop_as_before(item.fact)
+            if state.paused and isinstance(item.fact, Joined | Paused):
+                await self._keep_end_of_pause()
             await self._act_on(item)
             state.heard += 1
             state.position, state.chain_hash = item.position, item.chain_hash
@@ -619,8 +638,6 @@ class Hospital:
             case Admitted() as admitted:
                 self._note_admitted(admitted)
             case Paused(paused=paused):
-                if self._keeps_starts and not paused:
-                    await keep_end_of_pause(self.state, self._ports.records)
                 self._note_pause(paused)
             case Stopped():
                 log.info("the run stops early, after the steps that are in flight")

@@ -160,6 +160,7 @@ class Scorer:
         self, epochs: int, mean: float | None, final: bool = False, held_out: bytes = UNNAMED
     ) -> None:
         if self._policy.share_scores and mean is not None and epochs <= self._job.epochs:
+            self._note_judged()
             score = Score.of(self._hospital, epochs, mean, held_out)
             score = await self._store.first_score(0 if final else epochs, score)
             await self._home.share(self._signer.signed(score))

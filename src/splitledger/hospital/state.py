@@ -1,5 +1,6 @@
 """A hospital's state after the facts that it has received, and which fact can come next."""
 
+from collections.abc import Container, Iterable
 from typing import Literal
 
 import msgspec
@@ -123,3 +124,15 @@ class HospitalState(msgspec.Struct):
                 return part.party == TRUNK or part.snapshot in self.unfiled
             case _:
                 return True
+
+
+def furthest(
+    checkpoints: Iterable[HospitalState | None], refuted: Container[Follow] = ()
+) -> HospitalState | None:
+    """Chooses where a hospital starts: at the furthest checkpoint that the log has not `refuted`.
+
+    A checkpoint's chain hash stands for the whole log up to its position. So a log that has that
+    hash confirms all that the checkpoint has heard. Of equal checkpoints, the first is chosen.
+    """
+    possible = (each for each in checkpoints if each and each.follow not in refuted)
+    return max(possible, key=lambda each: each.heard, default=None)

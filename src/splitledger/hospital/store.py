@@ -16,7 +16,7 @@ import msgspec
 
 from splitledger.config.job import Job
 from splitledger.errors import FatalError, OtherSecretError, StartAgainError
-from splitledger.hospital.state import MOST_SNAPSHOTS, HospitalState
+from splitledger.hospital.state import MOST_SNAPSHOTS, HospitalState, furthest
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import Save, Score, encode
 from splitledger.protocol.models import HospitalModel
@@ -85,6 +85,7 @@ class Store:
         self._is_rewound = False
         self._rewound_from = 0  # facts heard
         self.checkpointed_steps = 0  # in the last checkpoint that this process has made durable
+        self.checkpointed_facts = 0  # likewise
         self.is_checkpoint_wanted = False  # sooner than usual, for the mirror
         self.last_snapshot = -1  # whose checkpoint it last put on the disk
 
@@ -205,7 +206,7 @@ class Store:
         drops = (self._read(*key) for key in self._records.listed() if key[0] == BEFORE_DROP)
         dropped = (msgspec.msgpack.decode(each, type=HospitalState) for each in drops if each)
         starts = [*itertools.islice(earlier, 1), *(e for e in dropped if snapshot not in e.parts)]
-        return max(starts, key=lambda each: each.heard, default=None) or self._seed()
+        return furthest(starts) or self._seed()
 
     def _read(self, table: str, key: int) -> bytes | None:
         """For what can be made again, so that its damage costs no other record."""
@@ -225,11 +226,12 @@ class Store:
         decided = ("gradients", _key(state.incarnation, state.sequence))
         keys = [] if self._is_rewound else [("checkpoint", 0)]
         keys += [] if snapshot is None else [("snapshots", snapshot)]
-        stored, steps = encode(state), state.applied
+        stored, steps, facts = encode(state), state.applied, state.heard
         rows = [(*key, stored) for key in keys]
         await self._records.write(rows, drop_below=None if self._is_rewound else decided)
         if not self._is_rewound:
-            self.checkpointed_steps, self.is_checkpoint_wanted = steps, False
+            self.checkpointed_steps, self.checkpointed_facts = steps, facts
+            self.is_checkpoint_wanted = False
         if snapshot is not None:
             self.last_snapshot = snapshot
 
