@@ -41,7 +41,7 @@ from splitledger.protocol.steps import digest
 log = logging.getLogger(__name__)
 
 _NO_LABELS = np.empty(0, np.float32)  # of a study that is not read, or whose mask is in the cache
-_WAY_OF_READING = {1: 6, 2: 7, 3: 9, 4: 10}  # by the arithmetic, so that no run takes another's
+_WAY_OF_READING = {1: 6, 2: 7, 3: 9, 4: 10, 5: 11}  # by arithmetic, so no run takes another's
 _ITEMS_READ_TWICE = 8
 _FEW_FILES = 10  # if more are missing and none is there, the folder is at fault
 IS_RANDOM = (
