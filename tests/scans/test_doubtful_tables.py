@@ -26,6 +26,7 @@ from splitledger.data.variables import values_of
 from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError
 from splitledger.identity.credentials import Credentials
+from splitledger.learning import tensors
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.packing import Packing
 from splitledger.learning.tasks.classes import Classes
@@ -440,6 +441,7 @@ def test_a_loss_that_cannot_take_a_missing_label_does_not_fail_a_protected_node(
     site._network.ending.scoring_loss.return_value = torch.nn.BCELoss()
     labels = torch.tensor([[1, NAN], [1, 0]])
     results = BottomAndHead._results(site, torch.full((2, 2), 0.5), labels)
+    results = tensors.encode(results | {"places": torch.arange(2)})
     assert BottomAndHead.held_out(site, [results]).loss == pytest.approx(np.log(2))
 
 

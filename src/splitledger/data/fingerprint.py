@@ -43,6 +43,7 @@ from splitledger.data.own_studies import OwnStudies
 from splitledger.data.stand_ins import StandIns
 from splitledger.data.study import Study
 from splitledger.errors import BadInputError, DroppedError
+from splitledger.learning.orders import SampleOrder
 from splitledger.learning.studies import Batch, Census, Indices, Studies, census_of
 from splitledger.protocol.accounts import Batches, recount_problem
 from splitledger.protocol.steps import digest, private_digest
@@ -59,6 +60,7 @@ class _Place(NamedTuple):
     name: str
     picture: bytes
     labels: bytes
+    order: int = 0  # the item of `Studies.order` at this index, which the manifest keeps too
 
 
 class Trained(NamedTuple):
@@ -75,13 +77,15 @@ class Fingerprint:
         path: Path,
         own: OwnStudies,
         secret: bytes,
-        places_in: Callable[[int], Indices],
+        shuffling: Callable[[Indices | None], SampleOrder],
         fixed: Fixed,
     ) -> None:
-        self._path, self.own, self._places_in = path, own, places_in
+        self._path, self.own = path, own
         self._kept = _read(path)
         self._manifest = fixed.manifest
-        self._stand_ins = StandIns(secret, len(own.by_place), fixed.replaced)
+        self._order = self._first_order()
+        self._places_in = shuffling(self._order).places_in
+        self._stand_ins = StandIns(secret, len(own.by_place), fixed.replaced, self._order)
         self.pending = own.dropped_places - fixed.replaced  # see `drops.py`
         self._now = [
             _Place(
@@ -94,17 +98,29 @@ class Fingerprint:
             for place, study in enumerate(own.by_place)
         ]
         self._require_as_many()
+        if self._order is not None:
+            ordered = zip(self._now, self._order.tolist(), strict=True)
+            self._now = [each._replace(order=order) for each, order in ordered]
         self.is_listed = bool(fixed.manifest) and self._kept == self._now  # just as it is
         cells = "labels or variables" if own.training[0].variables else "labels"
         pairs = enumerate(zip(self._kept, self._now, strict=False))
         self.changes = {place: how for place, pair in pairs if (how := _change(*pair, cells))}
-        self.digest = private_digest(secret, b"".join(at.picture + at.labels for at in self._now))
+        order = b"" if self._order is None else self._order.astype("<i8").tobytes()
+        contents = b"".join(at.picture + at.labels for at in self._now)
+        self.digest = private_digest(secret, contents + order)
         self._is_followed = self._may_recompute = False
         self._census: Census | None = None  # unless the job protects labels
         self._census_path = path.with_name(f"{path.stem}-census")
         self._note = path.with_name(f"{path.stem}-saved")  # or the two would share a draft
         with contextlib.suppress(OSError, msgspec.DecodeError):
             self.require_unread(msgspec.json.decode(self._note.read_bytes(), type=Batches))
+
+    def _first_order(self) -> Indices | None:
+        """Returns `Studies.order` as the job began, since a corrected picture has another mark."""
+        if (now := self.own.order()) is None:
+            return None
+        kept = [each.order for each in self._kept], self._manifest.order if self._manifest else []
+        return next((np.array(each, np.intp) for each in kept if len(each) == len(now)), now)
 
     @property
     def is_kept(self) -> bool:
@@ -120,12 +136,15 @@ class Fingerprint:
             return studies.training(places)
 
         guarded = dataclasses.replace(studies, training=read, census=self._take_census)
-        return dataclasses.replace(guarded, places_read=self._stand_ins.places_read)
+        return dataclasses.replace(
+            guarded, places_read=self._stand_ins.places_read, order=self._order
+        )
 
     def manifest(self) -> Manifest:
-        return self.own.manifest(
-            [(each.picture, each.labels) for each in self._now], self._manifest
-        )
+        contents = [(each.picture, each.labels) for each in self._now]
+        listed = self.own.manifest(contents, self._manifest)
+        order = [] if self._order is None else self._order.tolist()
+        return msgspec.structs.replace(listed, order=order)
 
     def fix_the_list(self) -> None:
         """Is called before the hospital first asks to join, and whenever it has joined."""
@@ -180,7 +199,7 @@ class Fingerprint:
             earlier = msgspec.json.decode(read_line(self._census_path) or b"", type=Census)
         except msgspec.DecodeError:  # it is the same again, unless a study has been corrected
             earlier = None
-        self._census = census_in(self.own, earlier, self.changes)
+        self._census = census_in(self.own, earlier, self.changes, self._order)
         return self._census
 
     def follow_from(self, saved: Batches, digest: bytes, may_recompute: bool) -> None:
@@ -310,12 +329,15 @@ class Fingerprint:
 
 
 def census_in(
-    own: OwnStudies, earlier: Census | None = None, changed: Container[int] = ()
+    own: OwnStudies,
+    earlier: Census | None = None,
+    changed: Container[int] = (),
+    order: Indices | None = None,
 ) -> Census:
     places, nothing = [*enumerate(own.by_place)], np.zeros_like(own.training[0].labels)
     pictures = [own.known[study.name].pixels if study else at.to_bytes(8) for at, study in places]
     labels = np.stack([study.labels if study else nothing for _, study in places])
-    return census_of(pictures, labels, earlier, changed)
+    return census_of(pictures, labels, earlier, changed, own.order() if order is None else order)
 
 
 def forget_names(path: Path, places: frozenset[int]) -> list[_Place]:

@@ -43,6 +43,7 @@ class Manifest(msgspec.Struct, frozen=True):
     unread: frozenset[bytes]  # the rows that were unchosen, or whose files were missing
     lengths: tuple[int, ...]  # of the `Dataset`s, for as long as they have only the job's items
     balance: dict[str, tuple[int, int]] = {}  # the times that `repeats.balance_of` gave at first
+    order: list[int] = []  # `Studies.order`, as it was at first
 
     def places_of(self, patients: Set[bytes]) -> frozenset[int]:
         entries = enumerate(self.training if patients else ())

@@ -45,6 +45,7 @@ def open_studies(job: Job, name: str, is_for_the_test: bool = False) -> Studies:
         training=functools.partial(_read, size, Split(train.images[dealt], train.labels[dealt])),
         held_out=functools.partial(_read, size, test),
         held_out_count=len(test.labels),
+        held_out_marks=lambda: [digest(each.tobytes()) for each in test.images],
         census=lambda: census_of(
             [digest(each.tobytes()) for each in train.images[dealt]], train.labels[dealt]
         ),

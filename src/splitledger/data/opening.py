@@ -149,7 +149,7 @@ def open_held(
 
 def _held(job: Job, name: str, past: Past, kept: Path, may_rebuild: bool = False) -> "Fingerprint":
     from splitledger.data.fingerprint import Fingerprint
-    from splitledger.learning.hospital import SampleOrder
+    from splitledger.learning.orders import SampleOrder
 
     if may_rebuild and drops.pending_in(past.fixed):
         with _unless_unusable():
@@ -157,8 +157,8 @@ def _held(job: Job, name: str, past: Past, kept: Path, may_rebuild: bool = False
             if (found := _held(job, name, whole, kept)).pending.isdisjoint(found.changes):
                 return found
     own = open_own(job, name, past, is_watched=True)
-    order = SampleOrder(counted(job, name, own.studies()), name, past.secret)
-    return Fingerprint(kept, own, past.secret, order.places_in, past.fixed)
+    shuffling = functools.partial(SampleOrder, counted(job, name, own.studies()), name, past.secret)
+    return Fingerprint(kept, own, past.secret, shuffling, past.fixed)
 
 
 def remade_manifest(job: Job, name: str, secret: bytes, kept: Path) -> Manifest | None:

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.scans import Scans, line_for
+from splitledger.config.versions import FOURTH
 from splitledger.data import answers, channels, common_window, patients, repeats, sources, split
 from splitledger.data.cache import Cache, Known
 from splitledger.data.decoders import attempt, from_decoders, raise_if_passing, why
@@ -29,6 +30,7 @@ from splitledger.data.study import Study
 from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError, DroppedError, FatalError
 from splitledger.learning import draws
+from splitledger.learning.orders import by_marks
 from splitledger.learning.studies import Batch, Floats, Identity, Indices, Studies
 from splitledger.protocol.steps import digest
 
@@ -222,7 +224,21 @@ class OwnStudies:
             training_count=len(self.by_place),
             identify_held_out=functools.partial(self.identify, self.held_out),
             is_by_place=any(each.is_by_place for each in self.training),
+            order=self.order(),
+            held_out_marks=functools.partial(self._marks, self.held_out),
         )
+
+    def order(self) -> Indices | None:
+        """Returns `Studies.order` for the studies as they are now. A job keeps its first."""
+        if self._wanted.arithmetic <= FOURTH.arithmetic:
+            return None
+        # Studies with the same pictures can still be told apart by their variables' effect.
+        rest = (repr((s.variables, s.patient)).encode() if s else b"" for s in self.by_place)
+        return by_marks([a + b for a, b in zip(self._marks(self.by_place), rest, strict=True)])
+
+    def _marks(self, studies: Sequence[Study | None]) -> list[bytes]:
+        views = (study.views if study else () for study in studies)
+        return [b"".join(self.known[view.name].pixels for view in each) for each in views]
 
     def read_held_out_anew(self) -> None:
         """Reads the held-out labels by the newest rules, which a job of an earlier release lacks.

@@ -21,6 +21,7 @@ class StandIns:
     _secret: bytes
     _count: int  # of all places
     replaced: frozenset[int]
+    _order: Indices | None = None  # `Studies.order`, so that no draw shows a place in the list
 
     def places_read(self, batch: int, places: Indices) -> Indices:
         """Returns what the batch reads, whose `places` these were before any drop."""
@@ -36,4 +37,5 @@ class StandIns:
         return read
 
     def _drawn(self, batch: int, row: int, turn: int) -> int:
-        return int(draws.words(1, "stand-in", self._secret, batch, row, turn)[0]) % self._count
+        drawn = int(draws.words(1, "stand-in", self._secret, batch, row, turn)[0]) % self._count
+        return drawn if self._order is None else int(self._order[drawn])

@@ -23,6 +23,7 @@ from splitledger.learning.network.parts import Part, PartPass
 from splitledger.learning.network.views import GAIN, REGRESSION, variable_gradients
 from splitledger.learning.network.zeros import last_arithmetic, without_minus_zero
 from splitledger.learning.optimisers import Rule
+from splitledger.learning.orders import SampleOrder, to_score
 from splitledger.learning.protection import Protection
 from splitledger.learning.reading_ahead import ReadingAhead
 from splitledger.learning.studies import Batch, Floats, Indices, Studies
@@ -62,22 +63,6 @@ class HeldOut(NamedTuple):
     loss: float
 
 
-class SampleOrder:
-    """Which studies make up each batch. Every epoch is shuffled anew, by the hospital's secret."""
-
-    def __init__(self, job: Job, name: str, secret: bytes) -> None:
-        self._job, self._name, self._secret = job, name, secret
-        self._order = functools.lru_cache(maxsize=2)(self._shuffle)
-
-    def places_in(self, batch: int) -> Indices:
-        epoch, place = divmod(batch, self._job.batches_of(self._name))
-        return self._order(epoch)[place * self._job.batch_size :][: self._job.batch_size]
-
-    def _shuffle(self, epoch: int) -> Indices:
-        count = self._job.studies_of(self._name)
-        return draws.permutation(count, "sample order", self._job.seed, self._secret, epoch)
-
-
 class BottomAndHead:
     """Implements `HospitalModel`. Any number of threads may share it."""
 
@@ -106,9 +91,12 @@ class BottomAndHead:
         self.has_trunk_statistics = self._network.has_own_statistics
         self.statistics_batches = settling.statistics_batches(job)
         self.settles = settling.is_done_in(job)
-        self._order = SampleOrder(job, name, secret)
+        self._order = SampleOrder(job, name, secret, studies.order)
         self._has_zeros_sent = functools.partial(has_zeros_sent, job, name)
-        self.held_out_batches = math.ceil(studies.held_out_count / job.batch_size)
+        self._scored = [[place] for place in range(studies.held_out_count)]
+        if studies.held_out_marks:
+            self._scored = to_score(studies.held_out_marks(), secret, is_once=is_protected)
+        self.held_out_batches = math.ceil(len(self._scored) / job.batch_size)
         self.reading = ReadingAhead(self._for_a_step, job.steps_of(name))
 
     def initial_state(self) -> bytes:
@@ -218,15 +206,30 @@ class BottomAndHead:
         return untrained.inputs_of(state, self._job.scans) if self._job.network.one_model else None
 
     def held_out_activations(self, state: bytes, batch: int) -> memoryview:
-        images = self._images(self._held_out(batch))
+        sent = np.array([places[0] for places in self._scored_in(batch)])
+        images = self._images(self._studies.held_out(sent))
         return self._network.wire.pack(self._bottom.infer(decode(state), images), with_zeros=True)
 
     def held_out_results(self, state: bytes, batch: int, features: bytes) -> bytes:
-        network, weights, studies = self._network, decode(state), self._held_out(batch)
-        skips = self._bottom.skips(weights, self._images(studies)) if self._bottom.has_skips else ()
+        network, weights = self._network, decode(state)
         received = from_wire(features, network.feature_shape)
-        logits = settling.logits_of(network, weights, received, skips)
-        return self._results(logits, torch.tensor(studies.labels))
+
+        def logits_of(studies: Batch, rows: Indices) -> torch.Tensor:
+            bottom = self._bottom
+            skips = bottom.skips(weights, self._images(studies)) if bottom.has_skips else ()
+            return settling.logits_of(network, weights, received[rows], skips)
+
+        return self._results_in(batch, logits_of)
+
+    def _results_in(self, batch: int, logits_of: Callable[[Batch, Indices], torch.Tensor]) -> bytes:
+        """Returns the results of all the studies that take an answer from a row of that batch."""
+        pairs = [(row, at) for row, places in enumerate(self._scored_in(batch)) for at in places]
+        results, size = [], self._job.batch_size
+        for rows, places in (np.array(pairs[n : n + size]).T for n in range(0, len(pairs), size)):
+            studies = self._studies.held_out(places)
+            found = self._results(logits_of(studies, rows), torch.tensor(studies.labels))
+            results.append(found | {"places": torch.tensor(places)})
+        return encode(_joined(results))
 
     def _loss_takes(self, labels: torch.Tensor) -> bool:
         from splitledger.learning.network.check import loss_takes
@@ -234,7 +237,7 @@ class BottomAndHead:
         with torch.enable_grad():
             return loss_takes(self._network, labels.numpy())
 
-    def _results(self, logits: torch.Tensor, labels: torch.Tensor) -> bytes:
+    def _results(self, logits: torch.Tensor, labels: torch.Tensor) -> Tensors:
         # A user's loss may write to its arguments, so it gets copies.
         loss = self._network.ending.scoring_loss()
         is_known = (~labels.isnan()).reshape(len(labels), -1)
@@ -248,12 +251,12 @@ class BottomAndHead:
         losses = one.expand(len(labels))
         # In double precision, or the probabilities of sure findings would all be 1.
         predictions, labels = self.task.condense(self.task.predict(logits.double()), labels)
-        rows = {"predictions": predictions, "labels": labels, "losses": losses, "known": known}
-        return encode(rows)
+        return {"predictions": predictions, "labels": labels, "losses": losses, "known": known}
 
     def held_out(self, results: list[bytes]) -> HeldOut:
-        batches = [decode(each) for each in results]
-        rows = {name: torch.cat([each[name] for each in batches]).numpy() for name in batches[0]}
+        as_sent = _joined([decode(each) for each in results])
+        as_listed = as_sent["places"].argsort()
+        rows = {name: each[as_listed].numpy() for name, each in as_sent.items()}
         known = rows["known"]  # a batch's loss is a mean over its known labels
         loss = (rows["losses"][known > 0] * known[known > 0]).sum() / max(1, known.sum())
         return HeldOut(rows["predictions"], rows["labels"], float(loss))
@@ -272,11 +275,11 @@ class BottomAndHead:
 
     def unlearned(self) -> dict[str, Measure]:
         """What the held-out labels allow to be measured, whatever is predicted."""
-        results = []
-        for batch in range(self.held_out_batches):
-            labels = torch.tensor(self._held_out(batch).labels)
-            logits = torch.zeros(len(labels), *self._network.logit_shape)
-            results.append(self._results(logits, labels))
+
+        def zeros(_: Batch, rows: Indices) -> torch.Tensor:
+            return torch.zeros(len(rows), *self._network.logit_shape)
+
+        results = [self._results_in(batch, zeros) for batch in range(self.held_out_batches)]
         return self.score(b"", results).measures
 
     def _images(self, held_out: Batch) -> torch.Tensor:
@@ -285,9 +288,12 @@ class BottomAndHead:
     def _noisy(self, scans: Floats) -> Floats:
         return privacy.noisy_scans(scans, self._job.privacy, self._secret, self._network.packing)
 
-    def _held_out(self, batch: int) -> Batch:
-        first, count = batch * self._job.batch_size, self._studies.held_out_count
-        return self._studies.held_out(np.arange(first, min(first + self._job.batch_size, count)))
+    def _scored_in(self, batch: int) -> list[list[int]]:
+        return self._scored[batch * self._job.batch_size : (batch + 1) * self._job.batch_size]
+
+
+def _joined(results: list[Tensors]) -> Tensors:
+    return {name: torch.cat([each[name] for each in results]) for name in results[0]}
 
 
 def _is_read_by_a_pass(name: str) -> bool:

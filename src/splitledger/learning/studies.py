@@ -41,11 +41,13 @@ def census_of(
     labels: Floats,
     earlier: Census | None = None,
     changed: Container[int] = (),
+    order: Indices | None = None,
 ) -> Census:
     """The `earlier` counts stand, and so do the ranks of the studies that have not `changed`."""
     ranks, taken = {}, set[tuple[bytes, int]]()
     last: dict[bytes, int] = {}  # so that thousands of copies do not each count from the start
-    for place in sorted(range(len(pictures)), key=changed.__contains__):
+    places = range(len(pictures)) if order is None else order.tolist()
+    for place in sorted(places, key=changed.__contains__):
         picture = pictures[place]
         rank = earlier.ranks.get(place, 0) if earlier else 0
         while (picture, rank) in taken:
@@ -72,6 +74,9 @@ class Studies:
     census: Callable[[], Census] | None = None
     # Given a batch and its places, those to read, if others stand in for dropped patients' studies.
     places_read: Callable[[int, Indices], Indices] | None = None
+    # For `orders.py`, unless the numbers say nothing of the studies, as those of synthetic ones.
+    order: Indices | None = None  # the places to train on, by their marks. Not before 0.6.0.
+    held_out_marks: Callable[[], list[bytes]] | None = None
 
     @property
     def noise_names(self) -> tuple[str, ...]:

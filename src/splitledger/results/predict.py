@@ -30,6 +30,7 @@ from splitledger.protocol.steps import digest
 from splitledger.results.about import ONLY_GREY
 from splitledger.results.exported import EXTERNAL, ExportedModel
 from splitledger.results.model import TrainedModel
+from splitledger.results.secret_order import in_secret_order
 from splitledger.system.whole_files import DRAFT, copy_whole, make_folder
 
 NewScans = dict[str, Decode]  # by name
@@ -153,16 +154,25 @@ async def predict(
 
     size = model.batch_size if isinstance(model, ExportedModel) else model.job.batch_size
     shape = model.network.input_shape
-    read = decoded([*scans.values()], in_parallel, shape)
-    results = zip(scans, map(checked, read), strict=True)
-    with contextlib.closing(read):
-        while batch := list(itertools.islice(results, size)):
-            readable = [
-                np.broadcast_to(each, shape) for _, each in batch if not isinstance(each, str)
-            ]
-            scores = iter([*await score(np.stack(readable))] if readable else [])
-            for name, each in batch:
-                yield name, each if isinstance(each, str) else next(scores)
+
+    async def in_turn(some: NewScans) -> AsyncIterator[tuple[str, Floats | str]]:
+        read = decoded([*some.values()], in_parallel, shape)
+        results = zip(some, map(checked, read), strict=True)
+        with contextlib.closing(read):
+            while batch := list(itertools.islice(results, size)):
+                readable = [
+                    np.broadcast_to(each, shape) for _, each in batch if not isinstance(each, str)
+                ]
+                scores = iter([*await score(np.stack(readable))] if readable else [])
+                for name, each in batch:
+                    yield name, each if isinstance(each, str) else next(scores)
+
+    if isinstance(model, ExportedModel):
+        results = in_turn(scans)
+    else:
+        results = in_secret_order(scans, in_turn, model.secret, in_parallel, shape)
+    async for result in results:
+        yield result
 
 
 def columns(model: Model) -> list[str]:
