@@ -48,7 +48,7 @@ class Retraining:
         self.parts: dict[int, dict[str, bytes]] = defaultdict(dict)  # by saved steps and party
         self._job, self._secrets, self._reading = job, evidence.secrets, reading
         self._models = {
-            name: open_hospital(job, name, secret, evidence.starts.get(name))
+            name: open_hospital(job, name, secret, evidence.starts.get(name), evidence.run)
             for name, secret in self._secrets.items()
         }
         self._states = {name: {0: model.initial_state()} for name, model in self._models.items()}
@@ -103,7 +103,8 @@ class Retraining:
         self.gradients[step.step_id] = digest(gradient)
         self._compare(step.step_id, digest(trunk_gradient), save.trunk_digest)
         digits = 24 if self._job.data.findings else 32  # as the rest is then of the step's inputs
-        own_digest = keyed(self._secrets[step.hospital], gradient)
+        secret, name = self._secrets[step.hospital], f"vote {step.step_id} {step.batch}"
+        own_digest = keyed(secret, name.encode() + bytes.fromhex(keyed(secret, gradient)))
         self._compare(step.step_id, own_digest[:digits], save.private_digest[:digits])
         applied = max(states)
         states[applied + 1] = model.apply(states[applied], gradient, step.progress)

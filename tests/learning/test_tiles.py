@@ -253,3 +253,14 @@ def test_the_kernel_takes_its_sums_up_again_after_any_study(seed: int) -> None:
         arrived[:done] = all_pulled[:done] = np.nan  # which it must not read again
     assert done == studies
     assert [each.tobytes() for each in found] == [each.numpy().tobytes() for each in expected]
+
+
+@pytest.mark.parametrize(("studies", "ends"), [(4, [0, 4]), (7, [0, 7]), (13, [0, 4, 8, 13])])
+def test_no_burst_of_a_sparse_gradient_has_under_four_studies(studies: int, ends) -> None:
+    wire, maps = wire_of("sparse", (4, 3)), torch.ones(studies, 3, 4).movedim(-1, 1)
+    maps[:, 0] = 0
+    flow, final = Flow(maps, sent := wire.pack(maps), wire.bitmaps_in(sent)), set()
+    for done in range(1, studies + 1):
+        flow.pack(done)
+        final.add(flow.final_bytes * studies / len(flow.payload))
+    assert sorted(final) == ends

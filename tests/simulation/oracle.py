@@ -44,9 +44,7 @@ from tests.simulation.model import ACTIVATIONS, FEATURE_GRADIENT, HELD_OUT, PRIV
 from tests.simulation.network import End
 from tests.simulation.pieces import Piece
 from tests.simulation.replay import Replay
-from tests.simulation.world import Process, World
-
-RUN = "simulated"
+from tests.simulation.world import RUN, Process, World
 
 # All that may leave a hospital, with what its payload may begin with.
 _DECLARED: dict[type, tuple[bytes, ...]] = {

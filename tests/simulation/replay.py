@@ -48,10 +48,18 @@ from splitledger.protocol.entries import (
     Zoned,
 )
 from splitledger.protocol.rounds import checkpoint_of, round_facts, step_weight
-from splitledger.protocol.steps import Blob, Step, StepId, digest, private_digest
+from splitledger.protocol.steps import (
+    Blob,
+    Step,
+    StepId,
+    digest,
+    private_digest,
+    step_name,
+    vote_digest,
+)
 from tests.signing import secret_of
 from tests.simulation.model import HospitalHashes, Overflows, Slip, TrunkHashes
-from tests.simulation.world import World
+from tests.simulation.world import RUN, World
 
 
 @dataclass
@@ -478,7 +486,7 @@ class Replay:
 
     def _has_voted_for(self, save: Save, own: bytes) -> bool:
         """The digest's last bytes are of the step's inputs, where a test has given it any."""
-        keyed = private_digest(secret_of(save.step.id.hospital), own)
+        keyed = vote_digest(secret_of(save.step.id.hospital), step_name(RUN, save.step), own)
         return save.private_digest.startswith(keyed[:12] if self.has_inputs else keyed)
 
     def gradients_by(self, trunk: TrunkHashes, save: Save) -> tuple[bytes, bytes]:

@@ -16,6 +16,7 @@ import random
 from collections.abc import Callable, Coroutine, Iterator
 from typing import Any
 
+RUN = "simulated"
 _MOST_CALLS_AT_ONCE = 200_000
 
 

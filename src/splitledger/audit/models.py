@@ -60,11 +60,13 @@ def open_hospital(
     credentials: Credentials,
     trained: "Trained | None" = None,
     scored: Split | None = None,
+    run: str = "",
 ) -> H:
     """Raises `BadInputError` if its secret is gone, or its studies are not those of the run."""
     secret = credentials.secret()
     studies = open_unchanged(job, name, secret, credentials.studies, trained, scored)
-    return kind(counted(job, name, studies), name, secret, studies, credentials.starting_weights())
+    start = credentials.starting_weights()
+    return kind(counted(job, name, studies), name, secret, studies, start, run)
 
 
 def open_as_trained(

@@ -19,10 +19,10 @@ from msgspec.structs import fields
 
 from splitledger.config.files import Section
 from splitledger.config.job import Job
-from splitledger.config.names import plain
+from splitledger.config.names import plain, spelt_twice
 from splitledger.config.network import FEWEST_WITHOUT_ZEROS, STAND_IN
 from splitledger.config.scans import PLACES, Scans
-from splitledger.config.versions import THIRD
+from splitledger.config.versions import FOURTH, THIRD
 from splitledger.errors import BadInputError
 
 _PARTS = ("bottom", "trunk", "head")
@@ -59,6 +59,8 @@ def refuse_idle_keys(job: Job, job_file: Path, traits: Traits) -> None:
         *_of_the_drill(job),
     )
     _refuse(job, idle, f"{job_file}: ")
+    if job.versions.arithmetic > FOURTH.arithmetic and (problem := spelt_twice(job.data.findings)):
+        raise BadInputError(f"{job_file}: {problem}")
 
 
 def refuse_idle_training(job: Job, traits: Traits) -> None:

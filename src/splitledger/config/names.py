@@ -5,6 +5,7 @@ label, with none of the `/`, `_` and `.` that separate the parts of those.
 """
 
 import re
+import unicodedata
 from collections.abc import Iterable, Mapping
 from typing import Annotated
 
@@ -96,3 +97,19 @@ def as_choices(names: Iterable[str]) -> str:
 def plain(finding: str) -> str:
     """Names that are the same in this form stand for one finding, or one column of a table."""
     return re.sub(r"[\s_-]+", " ", finding.strip()).lower()
+
+
+def canonical(finding: str) -> str:
+    """Returns the same text for all the names by which a job can read one label.
+
+    A reader takes an accent in either of Unicode's forms, and `1.0` for the class `1`. The noise
+    and the total of ε go by this name. Stored jobs keep the noise that `plain` gave them.
+    """
+    return re.sub(r"(\.0)+$", "", plain(unicodedata.normalize("NFC", finding)))
+
+
+def spelt_twice(findings: Iterable[str]) -> str | None:
+    """Returns the problem if two of these findings would give out one label."""
+    names = [*map(canonical, findings)]
+    twice = next((each for each in names if names.count(each) > 1), None)
+    return twice and f"`data.findings` has two spellings of `{twice}`. Keep one."

@@ -235,12 +235,12 @@ def open_unchanged(
 
 
 def open_hospital(
-    job: Job, name: str, secret: bytes, start: bytes | None = None
+    job: Job, name: str, secret: bytes, start: bytes | None = None, run: str = ""
 ) -> "BottomAndHead":
     from splitledger.learning.hospital import BottomAndHead
 
     studies = open_studies(job, name)
-    return BottomAndHead(counted(job, name, studies), name, secret, studies, start)
+    return BottomAndHead(counted(job, name, studies), name, secret, studies, start, run)
 
 
 @few_full_collections()

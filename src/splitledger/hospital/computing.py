@@ -58,7 +58,7 @@ class Computing:
         recording = asyncio.create_task(self._record(work, gradient))
         try:  # the vote's line in the egress record is synced meanwhile
             read = exchange.said.version, work.private_version
-            voted = self._store.vouch(step.id, gradient, work.inputs())
+            voted = self._store.vouch(step, gradient, work.inputs())
             vote = Vote(step, *read, exchange.said.trunk_digest, voted)
             await exchange.vote(self._store.signer.signed(vote), turn=lambda: recording)
         finally:

@@ -144,7 +144,8 @@ async def _take_part(
             check_last_batch(network_of(job, len(studies.findings)), config.name, left_over)
         for warning in warnings_of(job, config.name, fingerprint.own):
             log.warning(warning)
-    model = BottomAndHead(job, config.name, secret, studies, credentials.starting_weights())
+    start = credentials.starting_weights()
+    model = BottomAndHead(job, config.name, secret, studies, start, config.run)
     terms = own_terms(job)
     step_bytes = job.batch_size * network_of(job, len(studies.findings)).hospital_study_bytes
     in_flight = own_in_flight(job, config.name, step_bytes, usable_memory_bytes())

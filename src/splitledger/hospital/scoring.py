@@ -21,6 +21,7 @@ from typing import NamedTuple
 from splitledger.config.job import Job
 from splitledger.config.policy import Policy
 from splitledger.config.timing import SETTLING_FIRST_S
+from splitledger.config.versions import FOURTH
 from splitledger.hospital.boundary import Parcel
 from splitledger.hospital.home import HomeServer, LostVersionError, PrunedError
 from splitledger.hospital.measuring import Measurement, Measuring
@@ -153,7 +154,8 @@ class Scorer:
         if is_judged and shares and mean is None:
             await self._home.share(self._signer.signed(NoScore(self._hospital, epochs, "failed")))
         elif is_judged and shares:
-            held_out = self._store.digest(self._note_judged())
+            of_run = self._signer.key if self._job.versions.rules > FOURTH.rules else b""
+            held_out = self._store.digest(of_run + self._note_judged())
         await self._share(epochs, mean, is_final, held_out)
 
     async def _share(

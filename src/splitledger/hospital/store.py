@@ -22,7 +22,15 @@ from splitledger.protocol.entries import Save, Score, encode
 from splitledger.protocol.models import HospitalModel
 from splitledger.protocol.ports import DamagedError, Records, Row
 from splitledger.protocol.signatures import Signer
-from splitledger.protocol.steps import StepId, first_chain_hash, of_the_gradient, private_digest
+from splitledger.protocol.steps import (
+    Step,
+    StepId,
+    first_chain_hash,
+    of_the_gradient,
+    private_digest,
+    step_name,
+    vote_digest,
+)
 
 CHECKPOINT_FACTS = 32
 STARTS, RESUMES, REWOUND = "starts", "resumes", "rewound"  # see `starts.py`
@@ -68,7 +76,7 @@ class Store:
     def __init__(
         self, name: str, run: str, job: Job, model: HospitalModel, secret: bytes, records: Records
     ) -> None:
-        self._secret = secret
+        self._secret, self._run = secret, run
         self._records = records
         self.signer = Signer(secret, run)
         self._seed: Callable[[], HospitalState] = lambda: HospitalState(
@@ -116,16 +124,17 @@ class Store:
         self.require_own_key(self.state.key)
 
     def digest(self, data: bytes) -> bytes:
-        """Keyed by the hospital's secret, so it may leave."""
+        """Keyed by the hospital's secret. It may leave if the data is new in each run."""
         return private_digest(self._secret, data)
 
-    def vouch(self, step: StepId, gradient: bytes, inputs: bytes) -> bytes:
+    def vouch(self, step: Step, gradient: bytes, inputs: bytes) -> bytes:
         """Returns a vote's digest. If the step's `inputs` are known, its last bytes are theirs."""
-        whole = self.digest(gradient)
-        return of_the_gradient(whole) + self._seal_on(step, inputs) if inputs else whole
+        whole = vote_digest(self._secret, step_name(self._run, step), gradient)
+        return of_the_gradient(whole) + self._seal_on(step.id, inputs) if inputs else whole
 
     def is_gradient_of(self, save: Save, gradient: bytes) -> bool:
-        return of_the_gradient(self.digest(gradient)) == of_the_gradient(save.private_digest)
+        step, logged = step_name(self._run, save.step), of_the_gradient(save.private_digest)
+        return of_the_gradient(vote_digest(self._secret, step, gradient, logged)) == logged
 
     def are_inputs_of(self, save: Save, inputs: bytes) -> bool:
         return save.private_digest.endswith(self._seal_on(save.step.id, inputs))

@@ -18,7 +18,7 @@ import filelock
 from msgspec.structs import replace
 
 from splitledger.config.job import Job
-from splitledger.config.names import plain
+from splitledger.config.names import canonical
 from splitledger.config.node import NodeConfig, read_node
 from splitledger.config.policy import WEAKEST_EPSILON, Policy
 from splitledger.errors import AgainstPolicyError, BadInputError
@@ -343,4 +343,4 @@ def _findings(copy: QueueReplica, job: Job) -> tuple[str, ...]:
     """A job can give any names to the labels of a `Dataset`, so there the names prove nothing."""
     if copy.config.scans and copy.config.scans.dataset:
         return (ALL_LABELS,)
-    return tuple(map(plain, job.data.findings)) or (ALL_LABELS,)
+    return tuple(map(canonical, job.data.findings)) or (ALL_LABELS,)

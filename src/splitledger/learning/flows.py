@@ -16,6 +16,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
+from splitledger.config.network import FEWEST_WITHOUT_ZEROS
 from splitledger.learning.chains.layers import kernel
 from splitledger.learning.chains.tiles import LastLayer
 from splitledger.learning.tensors import from_wire, is_usable, to_wire
@@ -83,6 +84,10 @@ class Flow:
         """Puts so many of the first studies into the payload."""
         self._move(kernel().thin, studies)
         is_doubtful = _MINUS_ZERO in (bytes(self._values[0, :4]), bytes(self.payload[:4]))
+        if self._bitmaps and studies < (every := len(self._values)):
+            # A watcher sees the size of each burst, which must not be that of a single scan.
+            studies = max(0, min(studies, every - FEWEST_WITHOUT_ZEROS))
+            studies -= studies % FEWEST_WITHOUT_ZEROS
         self.final_bytes = 0 if is_doubtful else self._starts[studies]
 
     def unpack(self, arrived_bytes: int) -> int:

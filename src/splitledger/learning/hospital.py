@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from splitledger.config.job import Job
 from splitledger.config.versions import SECOND
 from splitledger.errors import BadInputError
-from splitledger.learning import draws, flows, optimisers, privacy, settling, untrained
+from splitledger.learning import draws, flows, optimisers, privacy, salts, settling, untrained
 from splitledger.learning.adding import KEPT
 from splitledger.learning.augmentation import augmented
 from splitledger.learning.chains.sequences import BottomRun
@@ -67,9 +67,16 @@ class BottomAndHead:
     """Implements `HospitalModel`. Any number of threads may share it."""
 
     def __init__(
-        self, job: Job, name: str, secret: bytes, studies: Studies, start: bytes | None = None
+        self,
+        job: Job,
+        name: str,
+        secret: bytes,
+        studies: Studies,
+        start: bytes | None = None,
+        run: str = "",
     ) -> None:
-        self._start = start
+        """Whoever tells or checks the digests of its weights must name the `run`."""
+        self._start, self._run = start, run
         self._job = job
         self._name = name
         self._secret = secret
@@ -104,7 +111,8 @@ class BottomAndHead:
         state = optimisers.first_state(drawn, self._start)
         if self._start and self._job.network.one_model:
             _require_public(self._bottom, decode(state))
-        return untrained.with_first_record(state, self._job, self._network, self._start)
+        state = untrained.with_first_record(state, self._job, self._network, self._start)
+        return salts.in_first_state(state, self._job, self._run)
 
     def read(self, batch: int) -> Batch:
         """A batch as it is trained: protected as the job says, and then augmented.

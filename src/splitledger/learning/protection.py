@@ -20,8 +20,9 @@ import numpy as np
 from torch import Tensor
 
 from splitledger.config.job import Job
-from splitledger.config.names import plain
-from splitledger.config.versions import SECOND
+from splitledger.config.names import canonical, plain, spelt_twice
+from splitledger.config.versions import FOURTH, SECOND
+from splitledger.errors import BadInputError
 from splitledger.learning import draws, privacy
 from splitledger.learning.losses import Loss
 from splitledger.learning.studies import Batch, Census, Floats, Indices, Studies
@@ -40,7 +41,12 @@ class Protection:
     def __init__(self, job: Job, task: Task, studies: Studies, secret: bytes) -> None:
         assert job.privacy.label_epsilon is not None
         self._task, self._epsilon, self._secret = task, job.privacy.label_epsilon, secret
-        self._names = names = studies.noise_names
+        names = studies.noise_names
+        if job.versions.arithmetic > FOURTH.arithmetic:
+            names = tuple(map(canonical, names))
+            if problem := spelt_twice(studies.noise_names):
+                raise BadInputError(problem)
+        self._names = names
         is_new = job.versions.arithmetic > SECOND.arithmetic
         census = studies.census() if studies.census and is_new else None
         self._ranks = census.ranks if census else {}

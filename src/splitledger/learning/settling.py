@@ -17,7 +17,7 @@ from torch import Tensor
 
 from splitledger.config.job import Job
 from splitledger.config.versions import SECOND, THIRD
-from splitledger.learning import draws, pooling, untrained
+from splitledger.learning import draws, pooling, salts, untrained
 from splitledger.learning.drift import FEWEST_STUDIES, Metric, checked_offsets
 from splitledger.learning.measuring import add_batch
 from splitledger.learning.network.building import BuiltNetwork
@@ -130,8 +130,9 @@ class BatchesForward:
         self._network, self._bottom, self._job, self._hospital = network, bottom, job, hospital
         self._read, self._key_of, self._metric = read, key_of, Metric(network.task, findings)
         self._fits_offsets = fits_offsets and _takes_offsets(network, job)
-        self._weights = weights_of(decode(state))
+        self._weights = weights_of(tensors := decode(state))
         self._settlement = {OFFSETS: torch.zeros(network.logit_shape[0])}
+        self._settlement |= salts.for_a_settlement(tensors)
         self._labels: dict[int, Tensor] = {}
         self._measure(bottom, batches, lambda batch: (self._images(batch), ()))
         most, self._grid = most_batches(network, job, fits_offsets), tuple[slice, ...]()

@@ -100,6 +100,23 @@ def private_digest(secret: bytes, data: Buffer) -> bytes:
     return blake3(data, key=key).digest(16)
 
 
+def step_name(run: str, step: Step) -> str:
+    """A rewound job uses an ID again, perhaps for another batch."""
+    return f"{step.id.text(run)} {step.batch}"
+
+
+def vote_digest(secret: bytes, step: str, gradient: Buffer, logged: bytes = b"") -> bytes:
+    """Returns the digest of a hospital's gradient in the step with that `step_name`.
+
+    It is new for each step, or a server would see which gradients are equal, and so which batches
+    have the same true labels. Up to 0.5.0 it was not, and such a digest may be the `logged` one.
+    """
+    unbound = private_digest(secret, gradient)
+    if logged and of_the_gradient(logged) == of_the_gradient(unbound):
+        return unbound
+    return private_digest(secret, b"vote " + step.encode() + unbound)
+
+
 def of_the_gradient(voted: bytes) -> bytes:
     """Returns the part of a vote's `private_digest` that stands for the hospital's gradient.
 

@@ -11,7 +11,7 @@ import math
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -41,7 +41,7 @@ from splitledger.learning.tensors import decode
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import Closed, Saved
 from splitledger.protocol.models import Buffer, HospitalPass, TrunkModel
-from splitledger.protocol.steps import Blob, digest, of_the_gradient, private_digest
+from splitledger.protocol.steps import Blob, digest, of_the_gradient, step_name, vote_digest
 
 
 class Overheard(NamedTuple):
@@ -56,10 +56,8 @@ class Overheard(NamedTuple):
 class Victim(BottomAndHead):
     """A hospital whose steps are overheard."""
 
-    def __init__(
-        self, job: Job, name: str, secret: bytes, studies: Studies, start: bytes | None = None
-    ) -> None:
-        super().__init__(job, name, secret, studies, start)
+    def __init__(self, job: Job, name: str, secret: bytes, studies: Studies, *of_run: Any) -> None:
+        super().__init__(job, name, secret, studies, *of_run)
         self.job, self.name, self.secret, self.studies = job, name, secret, studies
         self.overheard: dict[int, Overheard] = {}  # by batch
 
@@ -181,7 +179,8 @@ def _recompute(
             version, served[version] = next(versions)
         victim, read = victims[name], states[name][save.private_version]
         own, of_trunk = train_step(victim, read, save.step.batch, trunk, served[save.version])
-        found = of_the_gradient(private_digest(victim.secret, own)), digest(of_trunk)
+        voted = vote_digest(victim.secret, step_name(log.run, save.step), own, save.private_digest)
+        found = of_the_gradient(voted), digest(of_trunk)
         if found != (of_the_gradient(save.private_digest), save.trunk_digest):
             raise FatalError(
                 f"Step {save.step.id.text(log.run)} now gives a different result than when it was "

@@ -283,7 +283,7 @@ def _open_hospitals(source: Source) -> tuple[dict[str, HospitalModel], dict[str,
         try:
             credentials = Credentials(source.folder.credentials(name))
             secrets[name] = credentials.secret()
-            models[name] = open_hospital(BottomAndHead, job, name, credentials)
+            models[name] = open_hospital(BottomAndHead, job, name, credentials, run=log.run)
         except BadInputError:
             if name not in log.state.retired:
                 raise

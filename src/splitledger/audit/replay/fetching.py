@@ -15,7 +15,13 @@ from splitledger.hospital.state import HospitalState
 from splitledger.node.process import ThreadWorkers
 from splitledger.protocol.entries import Save, encode
 from splitledger.protocol.signatures import Signer
-from splitledger.protocol.steps import digest, of_the_gradient, private_digest
+from splitledger.protocol.steps import (
+    digest,
+    of_the_gradient,
+    private_digest,
+    step_name,
+    vote_digest,
+)
 
 
 class Fetcher:
@@ -55,7 +61,8 @@ class Fetcher:
         if self._has_differed:
             return [b""] * 3, [b""] * 3
         gradient, said, *_ = await self._recomputer.saved_step(save, state)
-        own = of_the_gradient(private_digest(feed.secret, gradient))
+        step = step_name(self._source.log.run, save.step)
+        own = of_the_gradient(vote_digest(feed.secret, step, gradient, save.private_digest))
         digests = [own, said.trunk_digest, digest(encode(said.gradient_norm))]
         self._has_differed |= own != of_the_gradient(save.private_digest)
         return digests, [gradient, b"", b""]

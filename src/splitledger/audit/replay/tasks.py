@@ -45,7 +45,14 @@ from splitledger.protocol.models import (
     TrunkModel,
 )
 from splitledger.protocol.rounds import by_first_of_shard
-from splitledger.protocol.steps import Blob, digest, of_the_gradient, private_digest
+from splitledger.protocol.steps import (
+    Blob,
+    digest,
+    of_the_gradient,
+    private_digest,
+    step_name,
+    vote_digest,
+)
 
 _ADDED_AT_ONCE = 16
 
@@ -104,6 +111,8 @@ class Pass(_Task, frozen=True):
     """Takes one batch forward and backward, to the values that `gradients_of` names."""
 
     batch: int
+    step: str  # its `step_name`
+    voted: bytes
 
 
 class Update(_Task, frozen=True):
@@ -246,7 +255,7 @@ def _training(log: Log, gone: set[str], firsts: Mapping[str, int]) -> Iterator[T
         for saved in steps:
             hospital = saved.save.step.id.hospital
             if hospital not in gone and applied[hospital] >= firsts[hospital]:
-                yield from _step(saved, applied[hospital], is_remote=TRUNK in gone)
+                yield from _step(log.run, saved, applied[hospital], is_remote=TRUNK in gone)
             else:
                 skipped.add(saved.index)
             applied[hospital] += 1
@@ -272,14 +281,15 @@ def _start(log: Log, party: str, first: int) -> Task:
     return Recall(party, (), tuple(state_of(party, applied) for applied in read))
 
 
-def _step(saved: Saved, applied: int, is_remote: bool) -> Iterator[Task]:
+def _step(run: str, saved: Saved, applied: int, is_remote: bool) -> Iterator[Task]:
     save, gradients = saved.save, gradients_of(saved.index)
     name = save.step.id.hospital
     read = state_of(name, save.private_version)
     if is_remote:
         yield RemotePass(name, (read,), gradients, save)
     else:
-        yield Pass(name, (read, served_at(save.version)), gradients, save.step.batch)
+        vote = step_name(run, save.step), save.private_digest
+        yield Pass(name, (read, served_at(save.version)), gradients, save.step.batch, *vote)
     before, after = state_of(name, applied), state_of(name, applied + 1)
     yield Update(name, (before, gradients[0]), (after,), saved.progress)
 
@@ -331,10 +341,11 @@ class Performer:
             with contextlib.suppress(NonFiniteError):
                 made = [bytes(value) for value in self._make(task, needed)]
         digests = [digest(value) for value in made]
-        if task.party != TRUNK:  # the first value stays in the hospital, so its digest is keyed
-            digests[0] = private_digest(self._secrets[task.party], made[0])
         if isinstance(task, Pass):
-            digests[0] = of_the_gradient(digests[0])
+            voted = vote_digest(self._secrets[task.party], task.step, made[0], task.voted)
+            digests[0] = of_the_gradient(voted)
+        elif task.party != TRUNK:  # the first value stays in the hospital, so its digest is keyed
+            digests[0] = private_digest(self._secrets[task.party], made[0])
         return digests, made
 
     def _make(self, task: _Computing, needed: list[bytes]) -> list[Buffer]:

@@ -37,7 +37,9 @@ class Feed(contextlib.ExitStack):
         self.config, job = config, config.own_job()
         self._gate, credentials = Gate(config, job), Credentials(Path(config.credentials))
         self.secret = credentials.secret()
-        self.model = model = open_hospital(BottomAndHead, job, config.name, credentials)
+        self.model = model = open_hospital(
+            BottomAndHead, job, config.name, credentials, run=config.run
+        )
         self._job = job.counting({config.name: model.training_count})
         self.run = self.enter_context(asyncio.Runner()).run
         egress = EgressFile.in_turn(config.checks_egress_path, self.secret)
