@@ -123,6 +123,15 @@ async def test_early_pieces_wait_and_those_of_no_pass_are_dropped(bench: Bench) 
 
 
 @on_real
+async def test_pieces_of_no_pass_are_dropped_though_no_payload_is_awaited(bench: Bench) -> None:
+    async with pools(bench) as both, asyncio.timeout(60):
+        await both.out.send(1, DATA * 16)  # which is more than the kernel holds for four lanes
+        while sum(each.unread_bytes for each in both.into._tunings) > BLOCK_BYTES:
+            await asyncio.sleep(0.05)
+        assert await both.moved(2) == DATA
+
+
+@on_real
 async def test_memory_is_left_alone_once_its_pass_has_given_up(bench: Bench) -> None:
     piece = Piece(1, 0, 2 * BLOCK_BYTES)
     async with pools(bench, 1) as both, asyncio.timeout(30):

@@ -1,12 +1,14 @@
 """The end of a pool that receives. `pieces.h` puts each piece straight into its payload's memory.
 
 A lane waits at a piece whose payload is expected but has no memory yet. Any other piece is of a
-pass that has been given up, and is dropped.
+pass that has been given up, and is dropped. The thread drops those even if it has no payload, or
+they would lie in the kernel's memory, outside any budget, for as long as the lanes are open.
 
 Between turns the thread tells each payload's `Arriving` how much has come. That may compute, but
 for only half of the time, as the bytes come first. The pass does whatever is left.
 """
 
+import contextlib
 import itertools
 import time
 from collections.abc import Callable
@@ -20,6 +22,7 @@ from splitledger.transport import session
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.pools import TURN_S, LaneFacts, Payload, TlsPool
 from splitledger.transport.tls import TlsSocket
+from splitledger.transport.tuning import Tuning
 
 _TELL_BYTES = 2 << 20  # `Arriving` is told of this much more at a time, or of up to twice as much
 _MISSING, _BEGUN = 0, 1  # marks, as in `pieces.h`
@@ -56,6 +59,8 @@ class Incoming(TlsPool[_Coming]):
         self._serials = itertools.count(1)
         self._held_for: set[int] = set()
         self._opened_s = self._awaited_s = self._may_tell_s = time.monotonic()
+        self._tunings: list[Tuning] = []
+        self._has_strays = False  # pieces that came while it had no payload
 
     async def receive(
         self, ticket: int, into: memoryview, arriving: Arriving | None = None
@@ -71,7 +76,18 @@ class Incoming(TlsPool[_Coming]):
 
     def _add(self, channel: TlsChannel, connection: TlsSocket) -> None:
         connection.tuning.open_window()
+        self._tunings.append(connection.tuning)
         self._awaited_s = time.monotonic()
+
+    def _keep_alive(self) -> None:
+        """Has the thread read what has piled up, so that the lanes have room."""
+        with contextlib.suppress(OSError, ValueError):  # a lane that has just been closed
+            if not self._payloads and sum(e.unread_bytes for e in self._tunings) > BLOCK_BYTES:
+                self._has_strays = True
+                self._wake()
+
+    def _has_chores(self) -> bool:
+        return self._has_strays
 
     def _take_turn(self, payloads: list[_Coming]) -> list[_Coming]:
         # In this order, as a pass may begin to receive, and so expect no more, at any moment.
@@ -83,7 +99,11 @@ class Incoming(TlsPool[_Coming]):
             told = session.compiled().gather(self._sessions, given, self._bell, TURN_S)
         lanes = self._heed(told)
         self._held_for = {lane.held_for for lane in lanes if lane.held_for >= 0}
-        self._require_heard(lanes, began_s)
+        self._require_heard(lanes, began_s, is_awaited=bool(payloads))
+        self._has_strays = not payloads and (
+            any(lane.moved_s > began_s - timing().silence_s for lane in lanes)
+            or not all(map(self._is_expected, self._held_for))
+        )
         if not (ended := [each for each in payloads if each.whole_bytes == len(each.memory)]):
             self._tell(payloads)
         return ended + [each for each in payloads if each.error]
@@ -101,7 +121,7 @@ class Incoming(TlsPool[_Coming]):
                     payload.error = error
         self._may_tell_s = 2 * time.monotonic() - began_s
 
-    def _require_heard(self, lanes: list[LaneFacts], at_s: float) -> None:
+    def _require_heard(self, lanes: list[LaneFacts], at_s: float, is_awaited: bool = True) -> None:
         """A lane that is cut loses its pieces without a word, while the others' keepalives go on.
 
         On a thin link keepalives are lost beside a payload, so no lane is judged while one moves.
@@ -111,7 +131,8 @@ class Incoming(TlsPool[_Coming]):
         if max(lane.keepalives for lane in lanes) > most_keepalives:
             raise OSError("nothing but keepalives")
         silence_s = timing().silence_s
-        if (still_s := at_s - max(self._awaited_s, *(lane.moved_s for lane in lanes))) < silence_s:
+        still_s = at_s - max(self._awaited_s, *(lane.moved_s for lane in lanes))
+        if still_s < silence_s or not is_awaited:
             return
         listening = [lane for lane in lanes if lane.held_for < 0]
         silences_s = [at_s - max(lane.heard_s, self._opened_s) for lane in listening]

@@ -115,7 +115,7 @@ class TlsPool(Generic[P]):
         return False
 
     def _keep_alive(self) -> None:
-        """Only the end that sends has anything to do."""
+        """Is called every so often, whether or not the pool has a payload."""
 
     async def _watch(self) -> bool:
         while self.is_open:

@@ -4,9 +4,11 @@ None of this needs a privilege.
 """
 
 import contextlib
+import fcntl
 import math
 import socket
 import struct
+import termios
 import time
 
 from splitledger.protocol.speeds import Look
@@ -45,6 +47,11 @@ class Tuning:
             for least_bytes in _WINDOW_BYTES, 1:
                 self.plain.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, least_bytes)
             self._is_window_open = True
+
+    @property
+    def unread_bytes(self) -> int:
+        """How much has come, and waits in the kernel's memory."""
+        return int(struct.unpack("i", fcntl.ioctl(self.plain, termios.FIONREAD, bytes(4)))[0])
 
     def spare_it_the_pause(self, bytes_s: float) -> None:
         """Starts BBR afresh, if that is this connection's algorithm and our pace is its limit.
