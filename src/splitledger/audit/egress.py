@@ -112,7 +112,10 @@ def _sum_up_kit(
     summary: Summary, node: NodeConfig, log: Log | None, seal: str, archived: Archives
 ) -> None:
     """Each later job has records of its own, in its folder."""
-    trained = runs_with_traces(Credentials(Path(node.credentials)))  # first, as a job may begin
+    credentials = Credentials(Path(node.credentials))
+    trained = runs_with_traces(credentials)  # first, as a job may begin
+    if credentials.job:  # so this is a later job's folder, which holds no other job's record
+        trained &= {node.run}
     own, *others = seal.split(_BETWEEN_JOBS)
     sought = {run: seals for run, _, seals in (each.partition(_AFTER_JOB) for each in others)}
     summary.seal = _sum_up(summary, node, log, own, archived)
