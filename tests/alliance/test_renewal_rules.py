@@ -1,5 +1,6 @@
 """Who gets a certificate without a person, and what a thief of a key brings about."""
 
+import asyncio
 import datetime
 import os
 import shutil
@@ -20,7 +21,7 @@ from splitledger.identity.revocations import Revocations
 from splitledger.jobs.renewing import Renewals, settle, why_it_has_left
 from splitledger.protocol.alliance import Alliance
 from splitledger.protocol.entries import encode
-from splitledger.protocol.messages import AskRenewal, SwapRenewals
+from splitledger.protocol.messages import AskRenewal, SwapRenewals, SwapRevoked
 from splitledger.protocol.notices import Close
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.queue import Queued
@@ -258,3 +259,17 @@ def test_an_expiry_is_told_until_a_server_has_been_shown_the_new_certificate(sce
     assert scene.metric("expiry_timestamp_seconds", "authorities") > utc_now().timestamp()
     (scene.folder.authorities / "issued" / f"{SITE}.0.pem").write_text("damaged")
     assert scene.metric("expiry_timestamp_seconds", "authorities") == 0
+
+
+@pytest.mark.parametrize("how", ["relayed", "shown"])
+def test_a_server_that_has_restarted_tells_revoke_of_a_renewal(scene, how: str) -> None:
+    """It has passed the certificate on, or else has only met one that 0.5.0 passed on."""
+    new, channel = scene.renew(scene.enrol("trunk-1")), mock.AsyncMock(peer="operator")
+    if how == "relayed":
+        asyncio.run(scene.relay.answer(channel, SwapRenewals([new.der])))
+    else:
+        scene.revocations.shown[new.serial] = new
+        asyncio.run(scene.revocations.answer(mock.AsyncMock(peer=new.name), SwapRevoked(b"", b"")))
+    scene.restart_the_server()
+    asyncio.run(scene.revocations.answer(channel, scene.revocations.lists))
+    assert channel.send.call_args.args[0].certificates == [new.der]

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import shutil
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 from splitledger import train
 from splitledger.audit.egress import summarise_all
 from splitledger.audit.sources.feed import Feed
+from splitledger.cli import alliance as enrolling
 from splitledger.cli import nodes
 from splitledger.config.files import as_toml, read_toml, write_toml
 from splitledger.config.folder import RunFolder, load_kit
@@ -349,6 +351,14 @@ def test_egress_misses_the_deleted_record_of_a_job_that_has_no_model(site: Site,
     assert problem == f"the record of job {job.run} is missing"
 
 
+def test_egress_of_a_jobs_folder_expects_no_other_jobs_record(site: Site) -> None:
+    earlier, job = site.approves(SAFE), site.approves(SAFE)
+    gate.Gate(config := lay_out(site.copy, earlier), config.own_job()).leave_trace("sent")
+    lay_out(site.copy, job)
+    assert not summarise_all(folder_of(site.copy, job).root, None)[SITE].problems
+    assert summarise_all(site.kit.root, None)[SITE].problems  # as that record was never begun
+
+
 def test_a_new_total_stops_the_first_job_if_another_has_taken_its_share(tmp_path: Path) -> None:
     lines = "studies = [4]", "trunk_servers = 2", "batch_size = 2", "epochs = 9000"
     with Kits(tmp_path, *lines, SAFE) as kits:
@@ -467,6 +477,14 @@ def test_the_mark_keeps_a_node_file_readable_as_notepad_saves_it(site: Site) -> 
     path.chmod(0o640)
     add_mark(path, config)
     assert read_toml(path, NodeConfig).own_mark and path.stat().st_mode & 0o777 == 0o640
+
+
+@pytest.mark.parametrize("error", [errno.ENOSPC, errno.EROFS])
+def test_a_mark_that_cannot_be_written_is_never_passed_over(site: Site, capsys, error) -> None:
+    failing = mock.patch.object(enrolling, "add_mark", side_effect=OSError(error, "It has failed"))
+    with failing, contextlib.suppress(BadInputError):
+        enrolling.request(site.kit.root, out := site.kit.root.parent / "request", is_used=True)
+    assert out.exists() == ("`own_mark`" in capsys.readouterr().err) == (error == errno.EROFS)
 
 
 def test_a_renewal_gives_a_file_the_mark_that_it_has_lost(site: Site, real: Kits) -> None:

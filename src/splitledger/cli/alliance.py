@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import errno
 import json
+import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -10,7 +12,7 @@ import typer
 
 from splitledger.cli.arguments import AsJson, Kit, prints_aside
 from splitledger.config.folder import OPERATOR, RunFolder, load_kit, node_file_in
-from splitledger.config.node import role_of, split_address
+from splitledger.config.node import NodeConfig, role_of, split_address
 from splitledger.config.own_settings import add_mark
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import numerics
@@ -123,14 +125,31 @@ def request(
     own = Credentials(Path(config.credentials))
     content = own.request(config.name)
     if role_of(config.name) == "hospital":
-        with contextlib.suppress(OSError):  # a file that is read-only is managed by other means
-            add_mark(node_file_in(kit), config)
+        _mark(node_file_in(kit), config)
     write_whole(out, content)
     print(f"Send {out} to the operator. The file contains nothing secret.")
     print(
         "Tell the operator its fingerprint separately, for example by telephone: "
         f"{_fingerprint(content)}"
     )
+
+
+def _mark(node_file: Path, config: NodeConfig) -> None:
+    """Writes `own_mark` into a hospital's node file, unless that is managed by other means."""
+    try:
+        add_mark(node_file, config)
+    except OSError as error:
+        if error.errno not in (errno.EACCES, errno.EPERM, errno.EROFS, errno.EBUSY):
+            raise BadInputError(
+                f"{node_file}: `own_mark` cannot be written ({error.strerror}). Mend that, and "
+                "give this command again with `--used-kit`."
+            ) from None
+        print(
+            f"Warning: {node_file} is read-only, so it has no `own_mark`, and the hospital will "
+            'not notice if the file is replaced. Add a first line `own_mark = "TEXT"`, with a '
+            "random text that you tell nobody.",
+            file=sys.stderr,
+        )
 
 
 @certificate.command()
@@ -217,6 +236,7 @@ def revoke(
     ] = False,
 ) -> None:
     """For the operator: revoke a node's certificates and close its connections."""
+    from splitledger.identity.certificates import utc_now
     from splitledger.identity.credentials import Credentials
     from splitledger.jobs import commands, leaving
     from splitledger.operations.operator import Operator
@@ -263,7 +283,8 @@ def revoke(
             raise BadInputError(has_none)
         has_heard, servers = revoke_all(doomed)
         # Only now is the queue up to date. To ask for it first would let a thief hold this up.
-        if more := _also_doomed(folder, node, authorities, keep_newest):
+        more, unasked = _also_doomed(folder, node, authorities, keep_newest)
+        if more:
             doomed += more
             has_heard, servers = revoke_all(more)
     if not doomed:
@@ -295,6 +316,15 @@ def revoke(
             f"store it, so {node} may not be shut out yet. Run this command again when more "
             "servers answer, or when you have retired those that will never return."
         )
+    newest = max([*issued, *doomed], key=lambda each: each.signed_at)
+    if (
+        unasked := [each for each in others if each in unasked]
+    ) and newest.renews_from <= utc_now():
+        raise FatalError(
+            f"The revocation is recorded in {folder.authorities}, but {node} may have renewed its "
+            f"certificate, and only {', '.join(unasked)} may know of that. Run this command again "
+            "when all the servers answer, or when you have retired those that will never return."
+        )
     print(f"Revoked {len(doomed)} certificate(s) of {node}.")
     if absent:
         print(
@@ -313,35 +343,39 @@ def list_(root: Home) -> None:
 
 def _also_doomed(
     folder: RunFolder, node: str, authorities: "Authorities", keep_newest: bool
-) -> "list[Certificate]":
-    """The folder may be an old copy, but the queue and the servers have seen later certificates."""
+) -> "tuple[list[Certificate], list[str]]":
+    """Returns the certificates that the folder lacks, and the servers that could not be asked.
+
+    The folder may be an old copy, but the queue and the servers have seen later certificates.
+    """
     from splitledger.jobs.commands import open_copy
     from splitledger.operations.operator import Operator
     from splitledger.protocol.messages import Revoked
     from splitledger.protocol.release import QUEUE
     from splitledger.storage.queue_log import loose_notices, notices_in
 
-    async def shown_to_servers() -> set[bytes]:
+    async def ask_servers() -> dict[str, Revoked | None]:
         with contextlib.closing(Operator(folder.node(OPERATOR), QUEUE)) as operator:
             operator.network.learn(copy.servers)
             asking = (operator.ask(each, authorities.revoked(), Revoked) for each in copy.servers)
-            told = filter(None, await asyncio.gather(*asking))
-            return {each for answer in told for each in answer.certificates}
+            return dict(zip(copy.servers, await asyncio.gather(*asking), strict=True))
 
     if folder.is_on_one_machine:
-        return []
+        return [], []
     copy = open_copy(folder.root)
     notices = *notices_in(copy.queue), *loose_notices(copy.kit.queue)
     signers = {each.certificate for each in notices if copy.queue.signer_of(each)}
-    seen, issued = signers | asyncio.run(shown_to_servers()), authorities.issued(node)
+    told, issued = asyncio.run(ask_servers()), authorities.issued(node)
+    seen = signers.union(*(answer.certificates for answer in told.values() if answer))
+    unasked = [server for server, answer in told.items() if not answer]
     # By serial number, as anybody can give a certificate a second valid signature.
     found = {each.serial: each for each in authorities.own_among(seen, node)}
     unknown = [found[serial] for serial in found.keys() - {each.serial for each in issued}]
     if not keep_newest:
-        return unknown
+        return unknown, unasked
     dated = sorted([*unknown, *issued[-1:]], key=lambda each: each.signed.not_valid_before_utc)
     older = (each for each in dated if each.signed.public_key() != dated[-1].signed.public_key())
-    return [each for each in older if each.serial != copy.serial]
+    return [each for each in older if each.serial != copy.serial], unasked
 
 
 def _authorities(folder: RunFolder, node: str) -> "Authorities":

@@ -18,7 +18,7 @@ import asyncio
 import contextlib
 import logging
 import ssl
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
@@ -35,6 +35,7 @@ from splitledger.identity.credentials import (
     peer_certificate,
     write_private,
 )
+from splitledger.identity.renewed import Renewed
 from splitledger.identity.succession import Succession
 from splitledger.identity.switch_order import SwitchOrder
 from splitledger.protocol.generations import Generation
@@ -108,6 +109,7 @@ class Revocations:
         self.told_by: dict[str, float] = {}  # when this process last took each node's lists
         self._nonces: dict[str, bytes] = {}  # of the servers and members that have called
         self.shown: dict[int, Certificate] = {}  # by this process's peers, by serial number
+        self.renewed = Renewed(credentials)
         self._summons = b""  # the operator's last, for those
 
     @property
@@ -190,6 +192,8 @@ class Revocations:
             case SwapRevoked(core, edge) if role_of(channel.peer) in CORE_ROLES:
                 await self.take(Revoked(core, edge))
                 self.told_by[channel.peer], self._nonces[channel.peer] = now_s(), opening.nonce
+                with contextlib.suppress(DeclinedError):  # the next call tries again
+                    await self.keep_renewed(self.shown.values())
             case Revoked() if role_of(channel.peer) == "operator":
                 await self.take(opening)
                 self._summons = opening.summons or self._summons
@@ -197,7 +201,22 @@ class Revocations:
                     raise DeclinedError("not-durable")
             case _:
                 raise DeclinedError("forbidden")
-        await channel.send(self._answer_to(opening))
+        answer = self._answer_to(opening)
+        if isinstance(opening, Revoked):
+            try:
+                stored = await asyncio.to_thread(self.renewed.valid)
+            except OSError:
+                raise DeclinedError("not-durable") from None
+            answer = replace(answer, certificates=[*{*answer.certificates, *stored}])
+        await channel.send(answer)
+
+    async def keep_renewed(self, certificates: Iterable[Certificate]) -> None:
+        """Stores those that have renewed themselves, or else raises `DeclinedError`."""
+        if lacking := self.renewed.lacking(certificates):
+            try:
+                await asyncio.to_thread(self.renewed.store, lacking)
+            except OSError:
+                raise DeclinedError("not-durable") from None
 
     def _answer_to(self, opening: AskRevoked | SwapRevoked | Revoked) -> Revoked:
         if isinstance(opening, Revoked):

@@ -616,7 +616,7 @@ class Revoked(Tagged, frozen=True):
     generation: bytes = b""  # of the ledger, signed likewise, unless it is still the first
     summons: bytes = b""  # a generation again, signed together with the nonces of running nodes
     nonces: list[Nonce] = []  # for an operator: the server's, and those of the nodes that call it
-    certificates: list[bytes] = []  # likewise: all that it has been shown since it started
+    certificates: list[bytes] = []  # likewise: those shown since it started, and all renewals
     switch: Annotated[bytes, msgspec.Meta(max_length=MOST_ORDER_BYTES)] = b""  # the last order
 
 

@@ -1,7 +1,8 @@
 """Carries a node's request for a new certificate to the operator, and the certificate back.
 
 A node and the operator both only dial, so the trunk servers hold these for them. A server can
-forge neither (`identity/renewals.py`). It keeps them only in memory, as both sides repeat them.
+forge neither (`identity/renewals.py`). Both sides repeat them, so it needs them only in memory. It
+stores a certificate all the same, for `revoke`: see `identity/renewed.py`.
 """
 
 import asyncio
@@ -42,6 +43,8 @@ class RenewalRelay:
             asker = self._revocations.shown[int.from_bytes(channel.peer_serial)]
             await channel.send(self.hold(asker, opening))
         elif role_of(channel.peer) == "operator":
+            told = filter(None, map(self._credentials.of_the_alliance, opening.certificates))
+            await self._revocations.keep_renewed(told)
             await channel.send(self.swap(opening))
         else:
             raise DeclinedError("forbidden")
