@@ -32,7 +32,8 @@ def openings_of(position: int, version: int, saved) -> list[m.Message]:
         *(m.Fetch(Blob("sum", "1", OTHER_HASH)), m.AddUp([step]), m.FetchVersion()),
         *(m.FetchLog(*seen), m.Inspect(seen), m.AskHoldings(0, True), m.Inventory(True, True)),
         m.CheckRound(version + 1, saved.index + 1, saved.index + 2),
-        *(m.RepeatPass(seen, 10**6, version, 1, 64, True), m.RepeatSum(seen, 10**6, 12)),
+        *(m.RepeatPass(seen, 10**6, version, 1, 64, True), m.RepeatSum(seen, 10**6, (12, 12))),
+        m.RepeatPart(seen, 10**6, version, True),
         *(m.PreVote(), m.Examine()),
     ]
 

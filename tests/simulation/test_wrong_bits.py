@@ -195,13 +195,11 @@ def test_a_successor_proposes_the_round_that_it_has_checked(monkeypatch) -> None
 
 def test_a_snapshot_that_cannot_be_made_stops_no_coordinator() -> None:
     async def part(states: States, version: int):
-        if version == alliance.oracle.replay.markers[0].version or not has_failed:
-            has_failed.append(version)
-            with differing_at(*BY_HAND.servers):
-                return await states.at(ROUND)
+        if version == states._state.snapshots[0].version:
+            raise OtherBitsError(states._log.closed(ROUND).round)
         return await sound(states, version)
 
-    sound, has_failed = States.part, []
+    sound = States.part
     with trained() as (alliance, _, said), mock.patch.object(States, "part", part):
         order(alliance, Mark(0))
         order(alliance, Mark(1), for_s=2)

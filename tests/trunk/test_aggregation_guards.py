@@ -77,6 +77,14 @@ def snapshots_of(server: Lone) -> Snapshots:
     return Snapshots(server.archive, server.reader, server.replicas, state_at, server.parts)
 
 
+def filing(server: Lone) -> Awaitable[None]:
+    async def confirmed(version: int) -> tuple[Blob, bytes]:
+        part = await states_of(server).at(version)
+        return Blob("state", str(version), digest(part)), part
+
+    return snapshots_of(server).keep_filing(MODEL, confirmed)
+
+
 def another_closes(server: Lone, before: bytes, served_digest: bytes | None = None) -> bytes:
     """A round of one step, whose blobs trunk-1 holds. Returns the state that it makes."""
     version = server.state.version + 1
@@ -444,7 +452,7 @@ async def test_a_part_is_proposed_only_once_its_trunk_is_on_two_disks(
     with noting_points() as reached:
         for name in T1, T2, T3, T4:
             server.others[name].is_down = True
-        await started(snapshots_of(server).keep_filing(MODEL), 3)
+        await started(filing(server), 3)
         assert not snapshot.trunk_blob and not reached
         server.others[T1].is_down, server.ledger.is_down = False, True
         await asyncio.sleep(3)
@@ -468,7 +476,7 @@ async def test_a_part_that_another_server_has_filed_holds_up_no_later_one(server
     server.ledger.entries += encoded(Mark(0))
     await server.follows_the_ledger()
     with mock.patch.object(States, "at", state_at):
-        await started(snapshots_of(server).keep_filing(MODEL), 3)
+        await started(filing(server), 3)
         await server.reader.propose(Part(0, TRUNK, 0, digest(INITIAL)))
         await server.reader.propose(Mark(1))
         await asyncio.sleep(3)
@@ -539,7 +547,7 @@ async def test_further_buffers_take_subtotals_and_no_fetched_gradient(server: Lo
         sums, turns = sums_of(server, further), list[asyncio.Event]()
         assert await most_at_once(server, lambda: sums.total(steps, Side())) == 1  # noqa: B023
 
-        async def never(_: object, __: object, turn: asyncio.Event) -> None:
+        async def never(_: object, __: object, turn: asyncio.Event, ___: object) -> None:
             turns.append(turn)  # noqa: B023
             await asyncio.Future()
 

@@ -12,9 +12,10 @@ activations leave while they are being made, their first part gets a line of its
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator
 from dataclasses import dataclass
-from typing import Any, Self, TypeVar
+from typing import Any, NoReturn, Self, TypeVar
 
 import msgspec
 from blake3 import blake3
@@ -86,6 +87,8 @@ from splitledger.protocol.steps import DIGEST_BYTES, StepId, digest
 from splitledger.system.buffers import aligned_buffer
 from splitledger.system.concurrency import now_s, race, stop
 
+log = logging.getLogger(__name__)
+
 T = TypeVar("T")
 
 Outgoing = (
@@ -150,6 +153,11 @@ class Unfinished:
         self.data, self._make, self._hasher = data, make, blake3()
         self.first = self._made(0, first_bytes)
 
+    @property
+    def digest(self) -> bytes:
+        """Of all that has been made so far."""
+        return self._hasher.digest(DIGEST_BYTES)
+
     def finish(self) -> Parcel:
         """It is for a worker's thread."""
         return self._made(len(self.first.data), len(self.data))
@@ -158,7 +166,7 @@ class Unfinished:
         for start in range(done_bytes, size_bytes, _CACHED_BYTES):
             self._make(end := min(size_bytes, start + _CACHED_BYTES))
             self._hasher.update(self.data[start:end])
-        return Parcel(self.data[:size_bytes], self._hasher.digest(DIGEST_BYTES))
+        return Parcel(self.data[:size_bytes], self.digest)
 
 
 def begin_step(
@@ -489,6 +497,16 @@ class Exchange:
         await self._turn.aclose()
         reach("hospital.downloaded")
         return into
+
+    async def dispute(self) -> NoReturn:
+        """Declines the step, as the server's receipt is for other payloads than these."""
+        log.error(
+            "declines a step, as %s has checked other bytes than have crossed the wire. Test the "
+            "memory of that server, and then this machine's",
+            self._channel.peer,
+        )
+        await self._outlet.send(Failure("miscomputed"))
+        raise DeclinedError("miscomputed")
 
     async def vote(self, vote: Vote, turn: Turn) -> None:
         """Sends the vote. `turn` must return only once the hospital's gradient is durable."""

@@ -8,10 +8,11 @@ from splitledger.config.job import Job
 from splitledger.hospital.boundary import Exchange, Parcel, Unfinished
 from splitledger.hospital.store import Store
 from splitledger.protocol.messages import Submission, Vote
-from splitledger.protocol.models import HospitalPass
+from splitledger.protocol.models import Buffer, HospitalPass
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Workers, declined_if_non_finite
-from splitledger.protocol.steps import Step
+from splitledger.protocol.steps import Step, digest
+from splitledger.protocol.verdicts import receipt_for
 from splitledger.system.concurrency import now_s, stop
 
 
@@ -45,12 +46,17 @@ class Computing:
         submission = self._store.signer.signed(Submission(step, self._store.state.position))
         await exchange.upload(activations, submission, self._workers)
         features = await exchange.features()
+        of_features = digest(features)  # before a head can change them in place
         with declined_if_non_finite():
             turning_s = now_s()
             feature_gradient = await self._workers.run(own.turn, features)
             head_s = now_s() - turning_s
             activation_gradient = await exchange.turn_back(feature_gradient, own.arriving)
             downloaded_s = now_s()
+            if exchange.said.receipt:
+                later = await self._workers.run(_digests_of, feature_gradient, activation_gradient)
+                if exchange.said.receipt != receipt_for(activations.digest, of_features, *later):
+                    await exchange.dispute()
             gradient = await self._workers.run(own.finish, activation_gradient)
         computing_s = head_s + now_s() - downloaded_s
         work.longest_stage_s = max(exchange.upload_s, exchange.download_s, computing_s)
@@ -67,3 +73,7 @@ class Computing:
     async def _record(self, work: Work, gradient: bytes) -> None:
         await self._store.record(work.step.id, gradient, work.stamp)
         reach("hospital.recorded")
+
+
+def _digests_of(*payloads: Buffer) -> list[bytes]:
+    return [digest(each) for each in payloads]

@@ -35,7 +35,7 @@ from splitledger.protocol.entries import (
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import Status
 from splitledger.protocol.retries import doubt_about_survey
-from splitledger.protocol.roster import FEWEST_STAYING, ZONES_NOT_IN_FORCE
+from splitledger.protocol.roster import FEWEST_STAYING, ZONES_NOT_IN_FORCE, Roster, Stage
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.storage.files import files_in, is_in_use, make_folder, write_durably
@@ -174,12 +174,25 @@ async def retire(operator: Operator, node: str, only_checks: bool = False) -> No
     known = filter(None, statuses.values())
     if not any(node in (*each.saved_by_hospital, *each.roster.places) for each in known):
         raise BadInputError(f"The run has no hospital or trunk server {node}. Check the name.")
+    roster = (await operator.newest()).roster
+    if roster.counts(node):
+        _require_checks_without(node, roster, "serving", "draining")
     if only_checks:
-        is_spared = (await operator.newest()).roster.may_retire(node)
+        is_spared = roster.may_retire(node)
     else:
         is_spared = await operator.retire(node)
     if not is_spared:
         raise BadInputError(in_one_zone(node, (await operator.newest()).roster.machines))
+
+
+def _require_checks_without(server: str, roster: Roster, *staying: Stage) -> None:
+    if not roster.keeps_its_checks_without(server, *staying):
+        outvoted = [name for name in roster.at(*staying) if roster.is_outvoted(name)]
+        raise BadInputError(
+            f"{' and '.join(outvoted)} has been outvoted, so without {server} no two trunk servers "
+            "could check each other's work. First add a server with `splitledger add-server`, or "
+            f"mend {outvoted[0]} and run `splitledger reinstate DIR {outvoted[0]}`."
+        )
 
 
 def in_one_zone(server: str, machines: Machines) -> str:
@@ -244,12 +257,15 @@ async def drain(operator: Operator, server: str, only_checks: bool = False) -> N
     require_own_zones(server, operator.zones, roster.machines.zones)
     if roster.machines.count_zones(staying) < roster.fewest_machines > 1:
         raise BadInputError(in_one_zone(server, roster.machines))
+    _require_checks_without(server, roster, "serving")
     where = f" {roster.machines.in_words('two')}" if roster.fewest_machines > 1 else ""
     too_few = (
         f"Fewer than {FEWEST_STAYING} servers that answer would remain{where}. Add or start a "
         "server first."
     )
-    if not roster.would_do([name for name in staying if statuses.get(name)]):
+    answering = [name for name in staying if statuses.get(name)]
+    sound = [name for name in answering if not roster.is_outvoted(name)]
+    if not roster.would_do(answering) or len(sound) < FEWEST_STAYING:
         raise FatalError(too_few)
     if only_checks:
         return

@@ -20,6 +20,7 @@ The other files:
 
     the words     steps.py, entries.py (in the log), messages.py (between nodes), release.py
     shared sums   groups.py
+    the checks    verdicts.py (which server errs), standing.py (which may be given work)
     the state     accounts.py (a hospital), roster.py and machines.py (the servers), snapshots.py,
                   generations.py (the ledger)
     many jobs     notices.py, alliance.py (reads them), queue.py (one job), turns.py (the ledger),

@@ -40,7 +40,7 @@ _MOST_EXPONENT = 60  # beyond float32 at either end
 Digits = Annotated[int, msgspec.Meta(ge=-(10**SCORE_DIGITS), le=10**SCORE_DIGITS)]
 Exponent = Annotated[int, msgspec.Meta(ge=-_MOST_EXPONENT, le=_MOST_EXPONENT)]
 WhyNoScore = Literal["withheld", "failed"]
-Computed = Literal["pass", "sum", "round"]  # by several servers, to compare their results
+Computed = Literal["pass", "sum", "round", "snapshot"]  # by several servers, to compare results
 Sides = tuple[Annotated[tuple[str, ...], msgspec.Meta(min_length=1)], ...]  # each with one result
 UNNAMED = bytes(16)  # the held-out studies of a `Score` that is compared with no other
 

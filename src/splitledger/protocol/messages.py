@@ -177,6 +177,7 @@ class ActivationGradient(Tagged, frozen=True):
     version: Number
     trunk_digest: Digest
     gradient_norm: float = 0.0  # only after `Recompute`
+    receipt: Digest | None = None  # of a step that a witness repeats: see `verdicts.receipt_for`
 
 
 class Vote(Tagged, frozen=True):
@@ -462,6 +463,11 @@ class Side(msgspec.Struct, frozen=True, array_like=True):
     adders: tuple[str, ...] = ()  # the only other servers that may add up for it
     is_doubted: bool = False  # so it begins from the checkpoint, and checks its adders
 
+    @property
+    def relied_on(self) -> tuple[str, ...]:
+        """The servers whose mistakes could be in its sum."""
+        return () if self.is_doubted else self.adders
+
 
 class CheckRound(Tagged, frozen=True):
     """Asks a server to make a round that is not in the log yet. It answers `RoundDigests`."""
@@ -501,7 +507,14 @@ class RepeatPass(_Repeat, frozen=True):
 class RepeatSum(_Repeat, frozen=True):
     """Its inputs are two gradients."""
 
-    size_bytes: _MoreBytes  # of each
+    sizes_bytes: tuple[_MoreBytes, _MoreBytes]
+
+
+class RepeatPart(_Repeat, frozen=True):
+    """Asks for the digest of a version as a snapshot keeps it. `Repeated` is its only answer."""
+
+    version: Number
+    is_doubted: bool = False  # the last try has differed, so it begins from the checkpoint
 
 
 class Expecting(Tagged, frozen=True):
@@ -791,6 +804,7 @@ class Status(Tagged, frozen=True, kw_only=True):
     to_be_pruned: int = 0  # the oldest version that the coordinator means to keep, once `finished`
     may_change_best: bool = False  # until a `StopWaiting`, even if every hospital has answered
     holds_one_step: bool = False  # its memory has no room for two
+    can_check: bool = True  # its memory has room for a step's copy, beside a repeat
     most_jobs: int = 0  # that may be open, for its share of memory to hold enough steps
     cancelled: bool = False  # which is why it has `stopped`
     coordinator: str = ""
@@ -889,6 +903,7 @@ Message = (
     | RoundDigests
     | RepeatPass
     | RepeatSum
+    | RepeatPart
     | Expecting
     | Repeated
     | Content

@@ -43,6 +43,7 @@ from splitledger.protocol.messages import (
     Probe,
     Propose,
     Recompute,
+    RepeatPart,
     RepeatPass,
     RepeatSum,
     Store,
@@ -53,7 +54,7 @@ _OPENINGS: dict[str, tuple[type[Message], ...]] = {
     "hospital": (Ask, Lane, Recompute, Follow, Propose, AskSnapshots),
     "trunk": (
         *(Attach, PreVote, Store, Fetch, AddUp, CheckRound, Version, FetchVersion, FetchLog),
-        *(AskHoldings, RepeatPass, RepeatSum),
+        *(AskHoldings, RepeatPass, RepeatSum, RepeatPart),
         Examine,  # for the room on its disk
         Inventory,  # of a closed job
         *(Inspect, Propose),  # for `serve`, which watches its job, and for groups

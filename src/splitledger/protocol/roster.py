@@ -39,6 +39,7 @@ class Place(msgspec.Struct):
     address: str | None = None  # those that the run began with are in every node's file
     doubt: Doubt | None = None
     cleared: int = 0  # the position at which it was last reinstated
+    disputed_at: int = 0  # and at which it last differed from another server
 
 
 class Roster(msgspec.Struct):
@@ -71,7 +72,7 @@ class Roster(msgspec.Struct):
         place.since = position
         return True
 
-    def judge(self, differed: Differed) -> None:
+    def judge(self, differed: Differed, position: int) -> None:
         """It counts only if all its servers have a vote, and none has been reinstated since."""
         for server in differed.servers:
             if not self.counts(server) or self.is_outvoted(server):
@@ -83,6 +84,7 @@ class Roster(msgspec.Struct):
                 self._end_disputes_with(server)
             if doubt.is_outvoted or not self.doubt_of(server):
                 self.places[server].doubt = doubt
+            self.places[server].disputed_at = position
 
     def _end_disputes_with(self, server: str) -> None:
         for place in self.places.values():
@@ -98,6 +100,19 @@ class Roster(msgspec.Struct):
 
     def is_outvoted(self, server: str) -> bool:
         return bool((doubt := self.doubt_of(server)) and doubt.is_outvoted)
+
+    def sound(self, *stages: Stage) -> list[str]:
+        """Returns the servers at these stages that are not outvoted."""
+        return [name for name in self.at(*stages) if not self.is_outvoted(name)]
+
+    def keeps_its_checks_without(self, server: str, *stages: Stage) -> bool:
+        """Says whether a server may leave, as far as outvoting goes, if these stages stay.
+
+        That needs two sound servers, to check each other, unless no outvoted server stays either.
+        It is no rule of the log, which must be able to retire whichever server is gone for good.
+        """
+        staying, sound = ({*each} - {server} for each in (self.at(*stages), self.sound(*stages)))
+        return self.is_outvoted(server) or sound == staying or len(sound) >= FEWEST_STAYING
 
     @property
     def doubts(self) -> dict[str, Doubt]:

@@ -224,7 +224,7 @@ class State(msgspec.Struct, dict=True):
             case Zoned():
                 return self._take_zones(entry)
             case Differed():
-                self.roster.judge(entry)
+                self.roster.judge(entry, self.position)
                 return []
             case Reinstate():
                 self.roster.reinstate(entry, self.position)
@@ -298,7 +298,7 @@ class State(msgspec.Struct, dict=True):
         self.accounts[seal.first.hospital].group, saves = None, prepared.entry.saves
         if seal.lease_left_ms <= 0 or not self.can_save_together(saves):
             return []
-        if self.roster.is_in_one_zone(saves[0].shard) or self.roster.is_outvoted(saves[0].server):
+        if self.roster.is_in_one_zone(saves[0].shard):
             return []
         weight, members = min(self._weights_of(saves)), []
         for place, each in enumerate(map(self._save, saves)):
@@ -310,6 +310,8 @@ class State(msgspec.Struct, dict=True):
 
     def can_save_together(self, saves: Sequence[Save]) -> bool:
         """Whether each would be saved if they were sealed now, in turn, and with a like weight."""
+        if self.roster.is_outvoted(saves[0].server):
+            return False
         batches = collections.defaultdict[str, list[int]](list)
         for save in saves:
             earlier = batches[save.step.id.hospital]

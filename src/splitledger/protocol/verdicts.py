@@ -17,6 +17,7 @@ from collections.abc import Hashable, Mapping
 import msgspec
 
 from splitledger.protocol.entries import Computed, Differed, Sides
+from splitledger.protocol.steps import digest
 
 
 class Doubt(msgspec.Struct, frozen=True):
@@ -26,6 +27,15 @@ class Doubt(msgspec.Struct, frozen=True):
     others: tuple[str, ...]  # from which it has differed
     seen: int  # as in `Differed`
     is_outvoted: bool = False
+
+
+def receipt_for(activations: bytes, features: bytes, pulled: bytes, gradient: bytes) -> bytes:
+    """Returns one digest for the digests of the four payloads of a pass.
+
+    A witness has only the server's word for what has crossed the wire. So the server gives the
+    hospital a receipt for what the witness repeats, and the hospital votes only if that is its own.
+    """
+    return digest(activations + features + pulled + gradient)
 
 
 def sides_by(results: Mapping[str, Hashable]) -> Sides:
@@ -54,6 +64,21 @@ def doubts_after(differed: Differed) -> dict[str, Doubt]:
         for side in sides
         for server in side
     }
+
+
+def why_unchecked(sound: list[str], short_of_memory: list[str]) -> str:
+    """Says what a job leaves unchecked, if anything, given the servers that are not outvoted."""
+    if len(sound) < 2:
+        return (
+            "the job is unchecked, as it has no second trunk server that could repeat the work. "
+            "Add a server, or mend and reinstate one that is outvoted"
+        )
+    if short_of_memory:
+        return (
+            f"the passes of {', '.join(short_of_memory)} are unchecked, as a check needs memory "
+            "for about two steps. Raise `trunk_memory_mib`"
+        )
+    return ""
 
 
 def describe(server: str, doubt: Doubt, folder: str = "DIR") -> str:

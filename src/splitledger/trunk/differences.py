@@ -34,12 +34,17 @@ class Differences:
         return is_logged or any(doubt and doubt.is_outvoted for doubt in own)
 
     def report(self, differed: Differed) -> None:
-        """A dispute that the log knows of already costs no further entry."""
+        """Tells the log, unless it has been told of that dispute since this work began."""
         doubts, roster = doubts_after(differed), self._log.state.roster
-        is_news = any(doubt.is_outvoted or not roster.doubt_of(s) for s, doubt in doubts.items())
+        is_news = any(
+            doubt.is_outvoted or roster.places[server].disputed_at <= differed.seen
+            for server, doubt in doubts.items()
+        )
         is_new = all(each.sides != differed.sides for each in self._untold)
-        if is_news and is_new and len(self._untold) < _MOST_UNTOLD:
-            log.error("%s", describe(*next(iter(doubts.items()))))
+        have_votes = not any(map(roster.is_outvoted, differed.servers))
+        if is_news and is_new and have_votes and len(self._untold) < _MOST_UNTOLD:
+            if any(each.is_outvoted or not roster.doubt_of(s) for s, each in doubts.items()):
+                log.error("%s", describe(*next(iter(doubts.items()))))
             self._untold.append(differed)
             self._noted.notify()
 

@@ -59,6 +59,7 @@ from splitledger.protocol.timetable import Means, Situation, offer
 from splitledger.system.concurrency import now_s, race
 from splitledger.trunk.aggregation.checker import Checker
 from splitledger.trunk.aggregation.checks import Checks
+from splitledger.trunk.aggregation.part_checks import PartChecks
 from splitledger.trunk.aggregation.pruning import Pruning
 from splitledger.trunk.aggregation.rounds import Rounds
 from splitledger.trunk.aggregation.states import States
@@ -143,8 +144,11 @@ class TrunkServer(Keeper):
         self._checker = Checker(archive, replicas, versions, states, sums, name)
         self._differences = differences = Differences(name, archive, reader)
         checks = Checks(archive, peers, versions, self._checker, network, waits, differences)
+        witnesses = Witnesses(peers, network, differences)
+        self._part_checks = PartChecks(archive, states, witnesses, waits)
         self._rounds = Rounds(
-            job.round_steps, archive, reader, peers, replicas, versions, states, sums, checks
+            *(job.round_steps, archive, reader, peers, replicas, versions, states, sums, checks),
+            self._part_checks.gives_in,
         )
         self._reserve = Reserve(peers, versions, ports.disk, waits)
         self._room = Room(job, state, reader, peers, versions, ports.disk, network, waits)
@@ -160,7 +164,6 @@ class TrunkServer(Keeper):
             archive, reader, attachment.hand_in, self._tasks, self._relay
         )
         self._watch = Watch(archive)
-        witnesses = Witnesses(peers, network, differences)
         self._repeats = repeats = Repeats(
             model, state, self._budget, witnesses, workers, job.training.check_every_pass
         )
@@ -343,7 +346,7 @@ class TrunkServer(Keeper):
             self.archive.until(lambda: self._state.elections != election),
             coordinator.run(),
             rounds.run(),
-            self._snapshots.keep_filing(self._model),
+            self._snapshots.keep_filing(self._model, self._part_checks.confirmed),
             self._pruning.run(),
             self._census.keep_mending(),
             reader.keep_trimming(),
@@ -392,6 +395,8 @@ class TrunkServer(Keeper):
                 await self._checker.answer(channel, opening)
             case messages.RepeatPass() | messages.RepeatSum():
                 await self._witness.answer(channel, opening)
+            case messages.RepeatPart():
+                await self._part_checks.answer(channel, opening)
             case messages.Version() | messages.FetchVersion():
                 await self._versions.answer(channel, opening)
             case messages.CheckIn():

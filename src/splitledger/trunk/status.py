@@ -101,6 +101,7 @@ class Inspection:
             held_bytes=self._budget.held_bytes,
             peak_held_bytes=self._budget.peak_bytes,
             holds_one_step=self._budget.limit_bytes < 2 * self._budget.pass_bytes,
+            can_check=self._budget.can_check or not self._budget.limit_bytes,
             most_jobs=self._budget.most_shares,
             studies_by_hospital={name: each.planned for name, each in state.accounts.items()},
             steps_by_hospital={name: each.batches.total for name, each in state.accounts.items()},

@@ -104,6 +104,10 @@ def describe(
         yield one_line(f"{name} is slow beside its peers, and is spared work: {SYMPTOMS[cause]}")
     for name, doubt in newest.roster.doubts.items():
         yield one_line(verdicts.describe(name, doubt, str(folder.root)))
+    sound = newest.roster.sound("serving", "draining")
+    short = [name for name in sound if (status := statuses.get(name)) and not status.can_check]
+    if (why := verdicts.why_unchecked(sound, short)) and not (newest.finished or newest.closed):
+        yield why
     for number, snapshot in enumerate(newest.snapshots):
         yield describe_snapshot(number, snapshot)
     present = [name for name in job.nodes if name not in newest.retired]

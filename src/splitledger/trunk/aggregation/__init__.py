@@ -8,5 +8,6 @@ sums.py        adds up the gradients, on the servers where they lie
 states.py      takes the optimiser's step, and keeps its result for the next
 versions.py    spreads the new weights, and makes old ones again
 snapshots.py   the trunk's part of a snapshot
+part_checks.py has another server come to the same part first
 pruning.py     keeps the sums and checkpoints within a size, on the coordinator
 """

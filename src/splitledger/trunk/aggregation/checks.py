@@ -6,7 +6,8 @@ proposed as soon as one of them has the same digests of the sum, the weights and
 
 The first checker is the server that is next in line, which can therefore take over at once. A
 trunk whose state is slow to make again has a second, in a third zone, so that any one of the three
-can be lost without a pause. If the answers fail, differ or are late, a further server is asked.
+can be lost without a pause. If the answers fail or are late, a further such server is asked. If
+they differ, a third server settles that, in whichever zone it is.
 
 A server that differs from two others is *doubted*: it makes its next round from the checkpoint, and
 checks its adders. If it or an adder differs even then, the fault is that server's own, and the log
@@ -16,7 +17,6 @@ is told (`protocol/verdicts.py`). Where nobody agrees, all are doubted.
 import asyncio
 import contextlib
 import logging
-import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -28,6 +28,7 @@ from splitledger.protocol.entries import Differed, Saved
 from splitledger.protocol.messages import CheckRound, RoundDigests, Side
 from splitledger.protocol.ports import LinkError, Network
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
+from splitledger.protocol.standing import Standing
 from splitledger.protocol.verdicts import sides_by
 from splitledger.system.concurrency import Signal, Waits, now_s, race, stop
 from splitledger.trunk.aggregation.checker import Checker
@@ -60,10 +61,13 @@ class Check:
     agreed: RoundDigests | None = None
 
     @property
-    def adders(self) -> set[str]:
-        """Of all sides."""
-        sides = self.own.side, *(each.side for each in self.asked.values())
-        return {server for side in sides for server in side.adders}
+    def sides(self) -> list[Side]:
+        return [self.own.side, *(each.side for each in self.asked.values())]
+
+    @property
+    def relied_on(self) -> set[str]:
+        """The adders whose mistakes could be in any side's sum."""
+        return {server for side in self.sides for server in side.relied_on}
 
 
 @dataclass
@@ -80,12 +84,9 @@ class Checks:
         self._state = self._log.state
         self._usual: list[str] = []  # the last round's checkers, which have a state at hand
         self._doubted: set[str] = set()
-        self._failed_s: dict[str, float] = {}
-        self._resting_until_s: dict[str, float] = {}
         self._waited_s = 0.0  # for the last round's checker, after this server was done
         self._hearing: set[asyncio.Task[None]] = set()
         self._heard = Signal()
-        self._against_it: Differed | None = None  # since its last round that was confirmed
 
     def end_of(self, version: int, start: int) -> int | None:
         """Returns where a round should end, if a checker may have applied it already."""
@@ -95,7 +96,7 @@ class Checks:
         """Sets the checkers to work."""
         peers, self._usual = self._peers, self._choose()
         appliers, turn = [peers.name, *self._usual], version // CHECKPOINT_ROUNDS
-        sides = sides_of(steps, appliers, self._is_able, peers.machines, turn)
+        sides = sides_of(steps, appliers, self._may_add, peers.machines, turn)
         side = self._side(peers.name, sides[peers.name])
         check = Check(CheckRound(version, steps[0].index, steps[-1].index + 1, side), steps)
         check.seen = self._state.position
@@ -110,13 +111,15 @@ class Checks:
         wait_s = max(patience_s(self._versions.weights_bytes) / 2, 2 * self._waited_s)
         late_s = began_s + wait_s
         with self._waits.on(f"a server in another zone to check round {check.own.version}"):
-            while own not in check.answers.values() and (candidates := self._candidates()):
+            while own not in check.answers.values():
+                if not (candidates := self._candidates(any(check.answers.values()))):
+                    break  # no other server is sound, as `status` says
                 if now_s() < late_s and self._awaited(check):
                     heard, until_s = len(check.answers), min(RETRY_S, late_s - now_s())
                     await self._heard.until(lambda: len(check.answers) > heard, until_s)  # noqa: B023
                     continue
                 for server in self._awaited(check):
-                    self._rest(server, SUSPECT_S)
+                    self._peers.rest(server, "checker", SUSPECT_S)
                     wait_s, self._waited_s = 2 * wait_s, now_s() - began_s
                 if not await self._ask_another(check, own, candidates):
                     return False
@@ -125,7 +128,7 @@ class Checks:
         # A doubted checker needs the round's gradients for longer, and the log would free them.
         doubted = [each for each in self._awaited(check) if check.asked[each].side.is_doubted]
         await self._heard.until(lambda: check.answers.keys() >= {*doubted}, late_s - now_s())
-        check.agreed, self._against_it = own, None
+        check.agreed = own
         self._heard.notify()
         return True
 
@@ -135,12 +138,6 @@ class Checks:
         side = self._peers.name, *agreeing
         for server in servers:
             self._differences.report(Differed("round", (side, (server,)), check.seen))
-
-    def give_in(self) -> bool:
-        """For a coordinator that cannot even make the log's rounds. Says whether it is outvoted."""
-        if self._against_it:
-            self._differences.report(self._against_it)
-        return self._differences.is_outvoted
 
     async def give_up(self) -> None:
         """Ends all checks that are under way."""
@@ -155,47 +152,45 @@ class Checks:
             chosen += fit[:1]
         return chosen
 
-    def _candidates(self) -> list[str]:
+    def _candidates(self, have_differed: bool = False) -> list[str]:
         """Returns the servers whose word would count, the best first."""
         peers, keepers, at_s = self._peers, self._peers.keepers(0), now_s()
+        others = (s for s in peers.successors(peers.name) if peers.is_live(s) or s in keepers)
+        standings = {each: peers.standing(each, "checker") for each in others}
 
         def is_apart(server: str) -> bool:
             return peers.machines.are_enough([peers.name, server], FEWEST_REPLICAS, keepers)
 
-        def rank(server: str) -> tuple[bool, float]:
-            return not peers.is_live(server), max(at_s, self._resting_until_s.get(server, at_s))
+        def rank(server: str) -> tuple[Standing, float]:
+            rested_s = max(at_s, peers.rest_of(server, "checker").until_s)
+            return max(standings[server], Standing.SLOW), rested_s
 
-        others = [
-            each for each in peers.successors(peers.name) if peers.is_live(each) or each in keepers
-        ]
-        sound = [each for each in others if not peers.is_outvoted(each)]
+        sound = [each for each, standing in standings.items() if standing.is_sound]
         # None is known to be apart from a server that the zones leave out.
-        best = [*filter(is_apart, sound)] or sound
+        best = sound if have_differed else [*filter(is_apart, sound)] or sound
         if best and not any(map(peers.is_live, best)):  # if an outvoted server agrees, that counts
-            best += [each for each in others if peers.is_outvoted(each) and peers.is_live(each)]
+            best += [each for each in standings if standings[each] is Standing.OUTVOTED]
         return sorted(best, key=rank)
 
-    def _is_able(self, server: str) -> bool:
-        peers = self._peers
-        return peers.is_live(server) and not (peers.is_slow(server) or peers.is_outvoted(server))
+    def _may_add(self, server: str) -> bool:
+        return self._peers.standing(server, "adder") is Standing.FIT
 
     def _is_fit(self, server: str) -> bool:
-        return self._is_able(server) and self._resting_until_s.get(server, -math.inf) <= now_s()
-
-    def _rest(self, server: str, for_s: float) -> None:
-        self._failed_s[server], self._resting_until_s[server] = now_s(), now_s() + for_s
+        return self._peers.standing(server, "checker") is Standing.FIT
 
     def _awaited(self, check: Check) -> list[str]:
         """Returns those that have yet to answer, and have not failed another round meanwhile."""
         return [
             server
             for server, asked in check.asked.items()
-            if server not in check.answers and self._failed_s.get(server, -math.inf) <= asked.at_s
+            if server not in check.answers
+            and self._peers.rest_of(server, "checker").since_s <= asked.at_s
         ]
 
     async def _ask_another(self, check: Check, own: RoundDigests, candidates: list[str]) -> bool:
         """Returns False if no further answer could confirm this server's digests."""
-        peers, adders, taken = self._peers, check.own.side.adders, check.adders
+        peers, adders = self._peers, check.own.side.relied_on
+        taken = {server for side in check.sides for server in side.adders}
         differing = {server: theirs for server, theirs in check.answers.items() if theirs}
         unasked = [each for each in candidates if each not in check.asked]
         unasked.sort(key=lambda each: (not self._is_fit(each), each in adders, each in taken))
@@ -211,7 +206,7 @@ class Checks:
         if (server := unasked[0]) in adders:  # its word cannot count, but the next try's can
             return False
         taken |= {peers.name, *check.asked}
-        free = {each for each in peers.ring(0) if self._is_able(each)} - taken
+        free = {each for each in peers.ring(0) if self._may_add(each)} - taken
         sides = sides_of(check.steps, [server], free.__contains__, peers.machines, turn=0)
         self._ask(check, server, sides[server])
         return True
@@ -220,7 +215,7 @@ class Checks:
         self, check: Check, own: RoundDigests, differing: dict[str, RoundDigests]
     ) -> None:
         are_alike = len(differing) > len(set(differing.values()))
-        is_outvoted = are_alike and check.adders.isdisjoint(differing)
+        is_outvoted = are_alike and check.relied_on.isdisjoint(differing)
         log.error(
             "computes round %d again, as it has come to other digests than %s. If this goes on, "
             "check the memory and the processor of %s",
@@ -230,7 +225,6 @@ class Checks:
         )
         self._doubted |= {self._peers.name, *(() if is_outvoted else differing)}
         differed = Differed("round", sides_by(differing | {self._peers.name: own}), check.seen)
-        self._against_it = differed if is_outvoted else None
         if check.own.side.is_doubted and (is_outvoted or not are_alike):
             self._differences.report(differed)
 
@@ -252,14 +246,13 @@ class Checks:
         check.answers[server] = theirs = theirs and replace(theirs, differing=())
         self._heard.notify()
         if not theirs and (asked.side.is_doubted or not check.agreed):
-            self._rest(server, SUSPECT_S)
+            self._peers.rest(server, "checker", SUSPECT_S)
             self._doubted |= {server} if asked.side.is_doubted else set()
         await self._heard.until(lambda: check.agreed or check.asked.get(server) is not asked)
         if not check.agreed:
             return
         if theirs == check.agreed:
-            self._resting_until_s.pop(server, None)
-            self._failed_s.pop(server, None)
+            self._peers.end_rest(server, "checker")
             self.outvote(check, differing)
         elif self._peers.is_live(server):
             self._versions.send(request.version, server)
@@ -272,7 +265,7 @@ class Checks:
         words = "%s computes round %d differently from two other servers, "
         if request.side.is_doubted:
             words += "even from the checkpoint and without help. Check its memory and its processor"
-            self._rest(server, SHUNNED_S)
+            self._peers.rest(server, "checker", SHUNNED_S)
         else:
             words += "and will begin again from the checkpoint"
             words += f". The fault may also lie with {adders}" if adders else ""

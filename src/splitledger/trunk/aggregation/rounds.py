@@ -11,19 +11,22 @@ is busy the first lets the next round grow, up to its largest size, so no backlo
 
 import asyncio
 import collections
+import contextlib
 import itertools
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import NamedTuple, NoReturn
 
-from splitledger.config.timing import ROUND_S, SLOW_S
+from splitledger.config.timing import RETRY_S, ROUND_S, SLOW_S
 from splitledger.protocol.budget import SMALL_BYTES
 from splitledger.protocol.entries import Round, Saved
 from splitledger.protocol.groups import whole_groups
 from splitledger.protocol.messages import Version
+from splitledger.protocol.models import Buffer
 from splitledger.protocol.points import reach
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, round_span
 from splitledger.protocol.steps import Blob
-from splitledger.system.concurrency import Signal, now_s, race, stop
+from splitledger.system.concurrency import Signal, first_cause, now_s, race, stop
 from splitledger.trunk.aggregation.checks import Check, Checks
 from splitledger.trunk.aggregation.states import OtherBitsError, States
 from splitledger.trunk.aggregation.sums import Sum, Sums
@@ -53,6 +56,8 @@ class Rounds:
     _states: States
     _sums: Sums
     _checks: Checks
+    # Has other servers make a version that this one cannot, and says whether it is then outvoted.
+    _gives_in: Callable[[int], Awaitable[bool]] = lambda _: asyncio.sleep(0, False)
 
     def __post_init__(self) -> None:
         self._state = self._log.state
@@ -91,8 +96,10 @@ class Rounds:
             self._built_on = self._proposed = self._state.newest
             try:
                 await race(self._lead(), self._log.until(self._is_overtaken))
-            except* OtherBitsError:
-                if not self._checks.give_in():
+            except* OtherBitsError as errors:
+                error = first_cause(errors)
+                assert isinstance(error, OtherBitsError)
+                if not await self._gives_in(error.made.version):
                     raise
                 await asyncio.Future()  # until it has been replaced
 
@@ -172,11 +179,20 @@ class Rounds:
         """Returns whether it has proposed the round. If so, the log has one of this number."""
         reach("trunk.round-summed")
         steps, check, summed = summing.steps, summing.check, summing.total.result()
-        facts, keep = self._state.round_facts(version, steps), self._replicas.keep_for_good
-        async with asyncio.TaskGroup() as storing:
+        facts, is_doubted = self._state.round_facts(version, steps), check.own.side.is_doubted
+
+        async def keep(blob: Blob, data: Buffer) -> None:
+            """A dispute may last, and each of its tries could leave other bytes on the disks."""
+            if is_doubted:
+                await has_ended.wait()
+            if check.agreed or not is_doubted:
+                await self._replicas.keep_for_good(blob, data)
+
+        has_ended = asyncio.Event()
+        async with asyncio.TaskGroup() as storing, contextlib.AsyncExitStack() as at_the_end:
+            at_the_end.callback(has_ended.set)
             storing.create_task(keep(Blob("sum", str(version), summed.digest), summed.data))
-            made = await self._states.apply(summed, facts, check.own.side.is_doubted)
-            if made is None:
+            if (made := await self._states.apply(summed, facts, is_doubted)) is None:
                 return False
             onwards = tuple(each for each in self._others() if each not in check.asked)
             self._versions.offer(Version(version, onwards), made.served, made.digests.served)
@@ -186,6 +202,7 @@ class Rounds:
                 copy = await self._states.set_aside(made.state)
                 storing.create_task(keep(Blob("state", str(version), checkpoint), copy))
             if not await self._checks.confirm(check, made.digests):
+                await asyncio.sleep(RETRY_S * is_doubted)
                 return False
         if summed.differing:
             self._checks.outvote(check, summed.differing)

@@ -1,7 +1,7 @@
 """Stores the trunk's part of each snapshot: first on the coordinator, and then on every server."""
 
 import logging
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any
 
@@ -20,6 +20,8 @@ from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.replicas.placement import Replicas
 
 log = logging.getLogger(__name__)
+
+Confirmed = Callable[[int], Awaitable[tuple[Blob, Buffer]]]  # of a version: see `part_checks.py`
 
 
 @dataclass
@@ -62,7 +64,7 @@ class Snapshots:
             self._stamps[number] = stamp
         return is_whole
 
-    async def keep_filing(self, model: TrunkModel) -> None:
+    async def keep_filing(self, model: TrunkModel, confirmed: Confirmed) -> None:
         """On the coordinator."""
         given_up: set[int] = set()
 
@@ -78,7 +80,8 @@ class Snapshots:
             # Once another server has filed a part, what it is made from may be pruned.
             number, snapshot = unfiled()[0]
             try:
-                await race(self._file(number, snapshot, model), self._until_filed(snapshot))
+                filing = self._file(number, snapshot, model, confirmed)
+                await race(filing, self._until_filed(snapshot))
             except OtherBitsError as error:  # which would end one coordinator after another
                 log.error("cannot complete snapshot %d. Take another. %s", number, error)
                 given_up.add(number)
@@ -86,10 +89,11 @@ class Snapshots:
     async def _until_filed(self, snapshot: Snapshot) -> None:
         await self._log.until(lambda: snapshot.trunk_blob)
 
-    async def _file(self, number: int, snapshot: Snapshot, model: TrunkModel) -> None:
+    async def _file(
+        self, number: int, snapshot: Snapshot, model: TrunkModel, confirmed: Confirmed
+    ) -> None:
         assert snapshot.version is not None
-        trunk = await self._compute_state(snapshot.version)
-        blob = Blob("state", str(snapshot.version), await digest_by_chunks(trunk))
+        blob, trunk = await confirmed(snapshot.version)
         await self._replicas.keep_for_good(blob, trunk)
         reach("trunk.part-recorded")
         kind = SpoiltPart if model.is_spoilt(trunk) else Part

@@ -16,7 +16,6 @@ for another's memory.
 import asyncio
 import contextlib
 import logging
-import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -29,8 +28,9 @@ from splitledger.protocol.messages import AddUp, Content, Done, Side
 from splitledger.protocol.models import Allocate, Buffer, TrunkModel
 from splitledger.protocol.ports import Blobs, Channel, DeclinedError, LinkError, Network, Workers
 from splitledger.protocol.rounds import by_first_of_shard
+from splitledger.protocol.standing import Standing
 from splitledger.system.buffers import Recycler
-from splitledger.system.concurrency import Waits, every, now_s, race, stop
+from splitledger.system.concurrency import Waits, every, race, stop
 from splitledger.trunk import shared_memory
 from splitledger.trunk.aggregation.sides import held_by_each
 from splitledger.trunk.hashing import digest_by_chunks
@@ -74,14 +74,15 @@ class Sums:
         self._sum_bytes = 0  # of the last
         # Fetching may wait for a server that is away, and must not hold up the answers.
         self._reading, self._fetching = asyncio.Semaphore(batches), asyncio.Semaphore(batches)
-        self._shunned_until_s: dict[str, float] = {}
 
     async def total(self, steps: list[Saved], side: Side) -> Sum:
         """Returns a round's sum."""
-        total, shares, began_s = None, by_first_of_shard(steps), now_s()
+        total, shares, differing = None, by_first_of_shard(steps), set[str]()
         turns = [asyncio.Event() for _ in shares[:: self._at_once]]
         coming = [
-            asyncio.create_task(self._subtotal(share, side, turns[place // self._at_once]))
+            asyncio.create_task(
+                self._subtotal(share, side, turns[place // self._at_once], differing)
+            )
             for place, share in enumerate(shares)
         ]
         spare = shared_memory.Spare()
@@ -98,9 +99,7 @@ class Sums:
             await stop(*coming)
         assert total is not None
         self._sum_bytes = len(total)
-        shunned_s = ((each, self._shunned_until_s.get(each, -math.inf)) for each in side.adders)
-        differing = tuple(each for each, until_s in shunned_s if until_s >= began_s + SHUNNED_S)
-        return Sum(total, await digest_by_chunks(total), differing)
+        return Sum(total, await digest_by_chunks(total), tuple(sorted(differing)))
 
     async def answer(self, channel: Channel, request: AddUp) -> None:
         async with self._reading:
@@ -110,19 +109,22 @@ class Sums:
         said = Content(chunks.after_first_chunk(len(subtotal)))
         await chunks.send_chunks(channel, said, subtotal)
 
-    async def _subtotal(self, steps: list[Saved], side: Side, turn: asyncio.Event) -> Buffer:
-        """Returns a subtotal, for which it takes no memory here before its `turn`."""
-        held, name, at_s = held_by_each(steps), self._peers.name, now_s()
-        live = filter(self._peers.is_live, side.adders)
-        trusted = (each for each in live if self._shunned_until_s.get(each, -math.inf) < at_s)
-        adder = max([name, *trusted], key=held.__getitem__)
+    async def _subtotal(
+        self, steps: list[Saved], side: Side, turn: asyncio.Event, differing: set[str]
+    ) -> Buffer:
+        """Returns a subtotal, for which it takes no memory here before its `turn`.
+
+        A doubted server returns its own, and adds an adder that had another to `differing`.
+        """
+        held, name, able = held_by_each(steps), self._peers.name, (Standing.FIT, Standing.SLOW)
+        adders = (each for each in side.adders if self._peers.standing(each, "adder") in able)
+        adder = max([name, *adders], key=held.__getitem__)
         if adder == name:
             await turn.wait()
             return await self._fetch_and_add_up(steps)
-        subtotal = await self._from_adder(steps, adder, turn)
-        return await self._done_again(steps, adder, subtotal) if side.is_doubted else subtotal
-
-    async def _done_again(self, steps: list[Saved], adder: str, theirs: Buffer) -> Buffer:
+        theirs = await self._from_adder(steps, adder, turn)
+        if not side.is_doubted:
+            return theirs
         own = await self._fetch_and_add_up(steps)
         if await digest_by_chunks(own) != await digest_by_chunks(theirs):
             log.error(
@@ -130,7 +132,8 @@ class Sums:
                 "If it says the same of no other, check that server's memory and processor",
                 adder,
             )
-            self._shunned_until_s[adder] = now_s() + SHUNNED_S
+            self._peers.rest(adder, "adder", SHUNNED_S)
+            differing.add(adder)
         return own
 
     async def _from_adder(self, steps: list[Saved], adder: str, turn: asyncio.Event) -> Buffer:

@@ -17,6 +17,8 @@ from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas.placement import Replicas
 
+_AWAITED_SOUND = "two servers that stay and are not outvoted. Add a server, or reinstate one"
+
 
 @dataclass
 class Lifecycle:
@@ -59,6 +61,10 @@ class Lifecycle:
             await self._until_quiet()
         await self._until_whole()  # a disk that was lost meanwhile may have had what it handed over
         while True:
+            with self._waits.on(_AWAITED_SOUND):
+                await self._archive.until(
+                    lambda: self._roster.keeps_its_checks_without(self._name, "serving")
+                )
             await self._reader.propose(Leave(self._name, since))
 
     async def _until_logged(self, position: int) -> None:

@@ -3,13 +3,12 @@
 The log says which there are, and the coordinator's heartbeats say how they are. While no heartbeat
 comes, the last one stands. It is only ever advice on whom to ask first.
 
-The *ring* is the servers in the roster's order, with the first following the last. A server
-that is not ready, or has lately been slow, is *suspected*: it still counts, but is asked last. So
-is a *straggler*, which the coordinator has found slow (`protocol/stragglers.py`). That also takes
-no steps, is in no team, and is no hospital's home. The same holds for a server that is *late*
-(`protocol/echoes.py`).
-
-An *outvoted* server computes nothing, and is asked last (`protocol/verdicts.py`).
+The *ring* is the servers in the roster's order, with the first following the last. Whether one of
+them may be given work is its *standing* (`protocol/standing.py`), for which this file keeps all
+that has been observed. A server that is not ready, or has lately been slow to store, is
+*suspected*. A *straggler* is one that the coordinator has found slow (`protocol/stragglers.py`). It
+takes no steps, is in no team, and is no hospital's home. The same holds for a server that is *late*
+(`protocol/echoes.py`), or *outvoted* (`protocol/verdicts.py`).
 
 A closed job's log can name no new server, and retire none. So `serve` says which servers there are.
 Those that the log does not name are *spares*. They come last in the ring, and so hold replicas only
@@ -17,6 +16,7 @@ where the job has fewer than three machines or zones of its own left. Nor can th
 zones, so a closed job goes by those that this server was started with, if they are later.
 """
 
+import collections
 import logging
 import math
 from collections.abc import Collection, Iterable, Mapping
@@ -28,6 +28,7 @@ from splitledger.protocol.machines import FEWEST_ZONES, Machines
 from splitledger.protocol.messages import Cause, Health, Heartbeat, Plan, Stragglers
 from splitledger.protocol.ports import Network
 from splitledger.protocol.roster import Roster
+from splitledger.protocol.standing import Observed, Rest, Role, Standing, standing
 from splitledger.protocol.steps import digest
 from splitledger.system.concurrency import now_s
 
@@ -52,7 +53,7 @@ class Peers:
         self._healths: dict[str, Health] = {}
         self._heard_s = -math.inf
         self._missed_since_s: dict[str, float] = {}
-        self._suspected_until_s: dict[str, float] = {}  # its own disk may be slow too
+        self._rests = collections.defaultdict[str, dict[Role, Rest]](dict)  # this server's too
         self._hosts: dict[str, str] = {}  # of all the servers that keep a closed job
         self._leaving: Collection[str] = ()
 
@@ -135,13 +136,23 @@ class Peers:
         return self.best_first(server for server in known if server not in gone)
 
     def best_first(self, servers: Iterable[str]) -> list[str]:
-        """In the same order, but ending with the suspected, the slow and those not live."""
+        """Orders the servers by their standing as holders, and keeps the order of equal ones."""
+        return sorted(dict.fromkeys(servers), key=lambda server: self.standing(server, "holder"))
 
-        def rank(server: str) -> tuple[bool, ...]:
-            doubts = self.is_outvoted(server), self.is_slow(server), self.is_suspected(server)
-            return not self.is_live(server), *doubts
+    def standing(self, server: str, role: Role) -> Standing:
+        rests = self._rests[server]
+        seen = Observed(self.is_live(server), self._is_ready(server), self.is_slow(server), rests)
+        return standing(self._roster, server, role, seen, now_s())
 
-        return sorted(dict.fromkeys(servers), key=rank)
+    def rest(self, server: str, role: Role, for_s: float) -> None:
+        """Notes that a server has failed in a role, in which others are preferred for so long."""
+        self._rests[server][role] = Rest(now_s(), now_s() + for_s)
+
+    def end_rest(self, server: str, role: Role) -> None:
+        self._rests[server].pop(role, None)
+
+    def rest_of(self, server: str, role: Role) -> Rest:
+        return self._rests[server].get(role, Rest())
 
     def successors(self, coordinator: str) -> list[str]:
         """The other servers, in the order in which they would take over.
@@ -221,8 +232,11 @@ class Peers:
         return is_outvoted(server) and not (self._hosts and all(map(is_outvoted, self._hosts)))
 
     def is_suspected(self, server: str) -> bool:
-        is_unready = server in self._healths and not self._healths[server].ready
-        return is_unready or now_s() < self._suspected_until_s.get(server, -math.inf)
+        return not self._is_ready(server) or now_s() < self.rest_of(server, "holder").until_s
+
+    def _is_ready(self, server: str) -> bool:
+        """A server that no heartbeat names is hoped to be."""
+        return server not in self._healths or self._healths[server].ready
 
     def suspect(self, server: str, why: str) -> None:
         if not self.is_suspected(server):
@@ -231,7 +245,7 @@ class Peers:
                 server,
                 why,
             )
-        self._suspected_until_s[server] = now_s() + SUSPECT_S
+        self.rest(server, "holder", SUSPECT_S)
 
     def archived_on(self, replicas: int) -> int:
         """How much of the log is known to have so many copies, now and after every drain."""

@@ -10,6 +10,8 @@ import logging
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from splitledger.config.timing import (
     FIRST_LEASE_S,
     USUAL_LEASE_S,
@@ -38,7 +40,7 @@ from splitledger.protocol.ports import (
     R,
     Workers,
 )
-from splitledger.protocol.steps import Step, microseconds
+from splitledger.protocol.steps import Reason, Step, microseconds
 from splitledger.system.concurrency import now_s, stop
 from splitledger.trunk.aggregation.versions import Served, Versions
 from splitledger.trunk.passes.admission import Admission, Granted
@@ -90,15 +92,18 @@ class Computing:
         ):
             return await self._train_on(check, activations, step)
 
-    def note_non_finite(self, hospital: str) -> None:
-        self._repeats.note_non_finite(hospital)
+    def note_refusal(self, hospital: str, reason: Reason) -> None:
+        if reason == "non-finite":
+            self._repeats.note_non_finite(hospital)
+        elif reason == "miscomputed":
+            self._repeats.note_spoilt()
 
     async def _train_on(self, check: Check, activations: Buffer, step: Step) -> Kept:
         granted, served, studies = check.granted, check.served, check.studies
         gradients, norm = await self._there_and_back(granted, served, activations, studies, check)
         check.has_given(gradients.of_activations, gradients.trunk_digest, norm)
         said = ActivationGradient(served.version, self._saving.named(step, gradients).digest)
-        sending = asyncio.create_task(_download(granted, said, gradients.of_activations))
+        sending = asyncio.create_task(_download(check, said, gradients.of_activations))
         try:
             kept = await self._saving.keep(granted, step, served, gradients, norm)
             del gradients  # the trunk's lies in the workspace, which no download may keep
@@ -259,6 +264,6 @@ class Computing:
             self._usual_s[kind] = max(took_s, 0.9 * self._usual_s.get(kind, 0.0))
 
 
-async def _download(granted: Granted, said: ActivationGradient, gradient: memoryview) -> None:
-    with timed(granted, "download"):
-        await granted.send_last(said, gradient)
+async def _download(check: Check, said: ActivationGradient, gradient: memoryview) -> None:
+    with timed(check.granted, "download"):
+        await check.granted.send_last(replace(said, receipt=await check.receipt()), gradient)

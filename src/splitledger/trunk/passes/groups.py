@@ -6,6 +6,7 @@ entries of a lone step.
 """
 
 import asyncio
+import logging
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -19,13 +20,15 @@ from splitledger.protocol.models import Buffer, TrunkModel
 from splitledger.protocol.ports import DeclinedError, Workers
 from splitledger.protocol.steps import Blob, digest
 from splitledger.system.buffers import Recycler
-from splitledger.system.concurrency import Signal, both, now_s, race
+from splitledger.system.concurrency import Signal, both, every, now_s, race
 from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.passes.gathering import Gathering, Member
 from splitledger.trunk.passes.proposals import Proposals
 from splitledger.trunk.passes.repeats import Repeats
 from splitledger.trunk.passes.watch import Watch
 from splitledger.trunk.replicas.placement import Replicas
+
+log = logging.getLogger(__name__)
 
 # A group grows for as long as its sum would take at this rate, which a plain disk can sustain.
 GROWING_BYTES_S = 64 << 20
@@ -153,7 +156,7 @@ class Groups:
         member.goes_alone = True
         await self._changed.until(lambda: not member.is_in_a_group)
         try:
-            if not is_over() and now_s() < expires_s:
+            if not (is_over() or member.reason == "miscomputed") and now_s() < expires_s:
                 async with asyncio.timeout_at(expires_s):
                     await self._store_alone(member, member.gradient)
         except DeclinedError as declined:
@@ -252,14 +255,31 @@ class Groups:
             of_two = await self._workers.run(lambda: self._add(gradients[:2])[1])
         total, sum_digest = await self._workers.run(self._add, gradients)
         storing = self._store(Blob.gradient(members[0].step, sum_digest), total, members)
-        until_s = min(each.lease.expires_s for each in members)
+        checking = [self._require_intact(members)]
         if self.repeats and is_sample:
-            checking = self.repeats.check_sum(gradients[:2], of_two or sum_digest, until_s)
-            shard, _ = await both(storing, checking)
-        else:
-            shard = await storing
+            until_s = min(each.lease.expires_s for each in members)
+            checking.append(self.repeats.check_sum(gradients[:2], of_two or sum_digest, until_s))
+        shard, _ = await both(storing, every(checking))
         saves = tuple(replace(save, shard=shard) for save in _saves_of(members))
         return SaveGroup(saves, sum_digest)
+
+    async def _require_intact(self, members: list[Member]) -> None:
+        """Compares gradients that have been added up with the digests that their passes gave.
+
+        They have waited in memory for seconds, and no witness or replica would show a flipped bit.
+        """
+
+        def spoilt() -> list[Member]:
+            return [each for each, held in gradients if digest(held) != each.blob.digest]
+
+        gradients = [(each, each.gradient) for each in members]
+        for member in (changed := await self._workers.run(spoilt)):
+            log.error("refuses a step whose gradient has changed. Test this machine's memory")
+            member.reason = "miscomputed"
+        if changed:
+            if self.repeats:
+                self.repeats.note_spoilt()
+            raise DeclinedError("miscomputed")
 
     def _add(self, gradients: list[Buffer]) -> tuple[Buffer, bytes]:
         total = self._model.add(None, [(1.0, each) for each in gradients], self._memory.allocate)

@@ -9,7 +9,6 @@ failure into a gap. That witness is then left alone for long enough that such wa
 
 import asyncio
 import itertools
-import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
@@ -17,6 +16,7 @@ from splitledger.config.timing import SUSPECT_S
 from splitledger.protocol.entries import Computed, Differed
 from splitledger.protocol.messages import Repeated
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network
+from splitledger.protocol.standing import Standing
 from splitledger.protocol.verdicts import is_confirmed, sides_by
 from splitledger.system.concurrency import now_s, stop
 from splitledger.trunk.differences import Differences
@@ -38,41 +38,48 @@ class Witnesses:
     def __post_init__(self) -> None:
         self.name = self._peers.name
         self.took_s: dict[Computed, float] = {}  # the last witness, or more if it was given up
-        self._resting_until_s: dict[str, float] = {}
         self._turns = itertools.count()
 
     @property
     def others(self) -> list[str]:
         """The servers whose word would count."""
-        return [each for each in self._peers.ring(self.name)[1:] if self._has_a_vote(each)]
+        return [each for each, standing in self._standings().items() if standing.is_sound]
 
     def can_be_had(self, is_needed: bool) -> bool:
-        return any(map(self._peers.is_live if is_needed else self._is_fit, self.others))
+        return bool(self._able(is_needed))
 
-    def choose(self, involved: list[str], is_needed: bool) -> str | None:
-        """Returns the next server to ask. Equally good ones take turns."""
-        peers, machines = self._peers, self._peers.machines
-        may_ask = peers.is_live if is_needed else self._is_fit
-        others = [each for each in self.others if may_ask(each) and each not in involved]
+    def choose(self, involved: list[str], is_needed: bool, work: Computed) -> str | None:
+        """Returns the next server to ask. Equally good ones take turns.
+
+        A snapshot goes to those that check rounds, as they have its state at hand. Like a round, it
+        is confirmed by an outvoted server that agrees, if no other can be had.
+        """
+        peers, machines, able = self._peers, self._peers.machines, self._able(is_needed)
+        if work == "snapshot" and not able:
+            able = {s: of for s, of in self._standings().items() if of is Standing.OUTVOTED}
 
         def rank(server: str) -> tuple[bool, int, int]:
             with_it = [*involved, server]
             apart = -machines.count_zones(with_it), -machines.count_machines(with_it)
-            return not self._is_fit(server), *apart
+            return able[server] is not Standing.FIT, *apart
 
+        others = [each for each in able if each not in involved]
         least = min(map(rank, others), default=None)
         best = [each for each in others if rank(each) == least]
+        if work == "snapshot":
+            return min(best, key=peers.successors(self.name).index, default=None)
         return best[next(self._turns) % len(best)] if best else None
 
     def rest(self, server: str, waited_s: float) -> None:
-        self._resting_until_s[server] = now_s() + max(SUSPECT_S, _REST_TIMES * waited_s)
+        self._peers.rest(server, "witness", max(SUSPECT_S, _REST_TIMES * waited_s))
 
-    def _has_a_vote(self, server: str) -> bool:
-        return not self._peers.is_outvoted(server)
+    def _standings(self) -> dict[str, Standing]:
+        peers = self._peers
+        return {each: peers.standing(each, "witness") for each in peers.ring(self.name)[1:]}
 
-    def _is_fit(self, server: str) -> bool:
-        is_rested = now_s() >= self._resting_until_s.get(server, -math.inf)
-        return is_rested and server in self._peers.ready and not self._peers.is_suspected(server)
+    def _able(self, is_needed: bool) -> dict[str, Standing]:
+        standings = self._standings().items()
+        return {s: of for s, of in standings if (of.can_work if is_needed else of is Standing.FIT)}
 
 
 @dataclass(eq=False)
@@ -120,7 +127,7 @@ class Poll:
     async def _hear_more(self) -> bool:
         """Returns False if no further answer is worth waiting for."""
         awaited = {server: task for server, task in self._asked.items() if not task.done()}
-        wait_s: float | None = self._late_s - now_s()
+        wait_s = self._late_s - now_s()
         if not awaited or now_s() >= self._late_s:
             for server in awaited:
                 self._witnesses.rest(server, waited_s := self._late_s - self._asked_s)
@@ -129,14 +136,14 @@ class Poll:
                 return True
             if not (awaited and self._is_needed):
                 return False
-            wait_s = None  # which its lease bounds
+            wait_s = SUSPECT_S  # after which another may be there
         await asyncio.wait(awaited.values(), timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
         return True
 
     def _ask_another(self) -> bool:
         witnesses, left_s = self._witnesses, max(0.0, self._until_s - now_s())
         involved, is_needed = [witnesses.name, *self._asked], self._is_needed or self.has_differed
-        if server := witnesses.choose(involved, is_needed):
+        if server := witnesses.choose(involved, is_needed, self._work):
             wait_s = min(max(self._usual_s, 2 * witnesses.took_s.get(self._work, 0)), left_s / 2)
             self._asked_s, self._late_s = now_s(), now_s() + wait_s
             asking = self._answer_of(server, left_s if self._is_needed else 2 * wait_s)

@@ -8,7 +8,9 @@ machine could make the hospital give up a sound batch.
 A pass overwrites its activations with their gradient, and a third server may yet need them. So a
 step that may be checked is granted a second room, for a copy (`protocol/budget.py`). The witness is
 called once the feature gradient is here, and computes while this server and the hospital go
-backward. `polls.py` asks, and `witness.py` answers.
+backward. `polls.py` asks, and `witness.py` answers. A bit that has flipped before the copy, or that
+flips during the download, is the same for the witness. So the hospital gets a *receipt* for the
+payloads of a checked step, and declines the step if they are not the ones that it has.
 
 To check a group's sum, its gradients must travel, which is what groups are there to avoid. So only
 the sum of a sampled group's first two steps is checked, and a server in a dispute makes no larger
@@ -30,8 +32,9 @@ from splitledger.protocol.models import Buffer, TrunkModel
 from splitledger.protocol.ports import Channel, DeclinedError, Workers
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import digest, microseconds
+from splitledger.protocol.verdicts import receipt_for
 from splitledger.system.buffers import aligned_buffer
-from splitledger.system.concurrency import stop
+from splitledger.system.concurrency import every, stop
 from splitledger.trunk.aggregation.versions import Served
 from splitledger.trunk.passes.admission import Granted
 from splitledger.trunk.passes.polls import Poll, Witnesses
@@ -64,7 +67,7 @@ class Repeats:
         self._unchecked: dict[str, int] = {}  # steps since the last check of a pass, and of a sum
         self._under_way: set[Poll] = set()  # of passes
         self._owed = 0  # confirmations, in a dispute
-        self._standing: tuple[int | None, int] = None, 0  # as the log last had it
+        self._logged: tuple[int | None, int] = None, 0  # where it was last disputed, and cleared
         self._alerts: collections.Counter[str] = collections.Counter()
 
     def lack(self) -> str:
@@ -87,7 +90,7 @@ class Repeats:
         self, granted: Granted, served: Served, activations: Buffer, studies: int
     ) -> AsyncIterator["Check"]:
         """The block computes the pass, and tells the check of it. It may raise "miscomputed"."""
-        claim, check = granted.claim, Check(self, granted, served, studies)
+        claim, check = granted.claim, Check(self, self._workers, granted, served, studies)
         if claim.has_a_copy and self.wants_a_copy(claim):
             check.activations = await self._copy(activations)
         elif self.must_check():  # which has come about since its grant
@@ -100,15 +103,23 @@ class Repeats:
             raise
         finally:
             try:
-                await stop(*filter(None, [check.settling]))
+                await stop(*filter(None, [check.settling, check.hashing]))
                 if check.poll:
                     self._under_way.discard(check.poll)
                     await check.poll.aclose()
             finally:  # they refer to the check in turn, so its rooms would await a collection
-                check.activations = check.poll = check.settling = None
+                check.activations = check.poll = check.settling = check.hashing = None
 
     def note_non_finite(self, hospital: str) -> None:
         self._alerts[hospital] = _ALERT_STEPS
+
+    def note_spoilt(self) -> None:
+        """Has all passes checked for a while, as bytes seem to have changed in this server.
+
+        No vote can follow, since a hospital could say so falsely.
+        """
+        self.must_check()  # which reads what the log has first
+        self._owed = DISPUTED_STEPS
 
     async def _check_what_there_is(self, check: "Check", is_own: bool) -> None:
         """Unless it `is_own`, the hospital has found that, perhaps because of wrong features."""
@@ -168,15 +179,16 @@ class Repeats:
 
     async def check_sum(self, gradients: list[Buffer], own: bytes, until_s: float) -> None:
         """Raises `DeclinedError` if a witness has another sum, and no third server has this one."""
-        seen, size_bytes = (self._state.position, self._state.chain_hash), len(gradients[0])
+        seen = self._state.position, self._state.chain_hash
+        sizes_bytes = len(gradients[0]), len(gradients[1])
 
         async def send(channel: Channel, for_s: float) -> None:
-            await channel.send(RepeatSum(seen, microseconds(for_s), size_bytes))
+            await channel.send(RepeatSum(seen, microseconds(for_s), sizes_bytes))
             await channel.receive(Expecting)
             for each in gradients:
                 await send_chunks(channel, Content(), each)
 
-        times_s = patience_s(2 * size_bytes) / 2, until_s
+        times_s = patience_s(sum(sizes_bytes)) / 2, until_s
         poll = Poll(self._witnesses, "sum", seen[0], send, *times_s, False)
         async with contextlib.aclosing(poll):
             if await poll.confirms(own):
@@ -194,13 +206,11 @@ class Repeats:
     def must_check(self) -> bool:
         """A dispute that this server has no means to settle stops nothing."""
         place = self._state.roster.places.get(self._witnesses.name)
-        standing = (
-            (place.doubt.seen if place.doubt else None, place.cleared) if place else (None, 0)
-        )
-        if standing != self._standing:
-            is_reinstated = standing[1] != self._standing[1]
-            self._standing = standing
-            self._owed = DISPUTED_STEPS if is_reinstated or standing[0] is not None else 0
+        disputed_at = place.disputed_at if place and place.doubt else None
+        logged = disputed_at, place.cleared if place else 0
+        if logged != self._logged:
+            is_reinstated, self._logged = logged[1] != self._logged[1], logged
+            self._owed = DISPUTED_STEPS if is_reinstated or disputed_at is not None else 0
         is_disputed = self._owed > 0 and self._budget.can_check and bool(self._witnesses.others)
         return self._checks_every_pass or is_disputed
 
@@ -216,6 +226,7 @@ class Check:
     """What one pass tells of itself. Most passes are not checked, and then this costs nothing."""
 
     _repeats: Repeats
+    _workers: Workers
     granted: Granted
     served: Served
     studies: int
@@ -224,20 +235,31 @@ class Check:
     pulled: Buffer | None = field(default=None, repr=False)
     poll: Poll | None = None
     steps_before: int = 0
+    hashing: asyncio.Task[list[bytes]] | None = None  # the four payloads, in their order
     settling: asyncio.Task[None] | None = None
 
     def goes_backward(self, pulled: Buffer) -> None:
-        self.pulled = pulled
+        self.pulled = pulled if self.activations is None else bytes(pulled)
         self._repeats.begin(self)
 
     def has_given(self, of_activations: Buffer, trunk_digest: bytes, norm: float) -> None:
         """The verdict does not wait for the download, so a stalled hospital delays no sample."""
 
-        async def settle() -> None:
-            own = await result_of(self.features, of_activations, trunk_digest, norm)
-            await self._repeats.settle(self, own)
+        async def settle(hashing: asyncio.Task[list[bytes]]) -> None:
+            _, features, _, gradient = await hashing
+            await self._repeats.settle(self, result_of(features, gradient, trunk_digest, norm))
 
-        self.settling = asyncio.create_task(settle()) if self.poll else None
+        if self.poll:
+            assert self.activations is not None and self.pulled is not None
+            payloads = self.activations, self.features, self.pulled, of_activations
+            self.hashing = asyncio.create_task(self._digests_of(payloads))
+            self.settling = asyncio.create_task(settle(self.hashing))
+
+    async def _digests_of(self, payloads: tuple[Buffer, ...]) -> list[bytes]:
+        return await every(self._workers.run(digest, each) for each in payloads)
+
+    async def receipt(self) -> bytes | None:
+        return receipt_for(*await self.hashing) if self.hashing else None
 
     async def until_passed(self) -> None:
         if self.settling:

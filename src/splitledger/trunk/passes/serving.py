@@ -155,8 +155,7 @@ class Passes:
                 raise DeclinedError("forbidden")
         except Exception as error:  # of any kind, or the step would stay open for good
             reason = error.reason if isinstance(error, DeclinedError) else "hospital-lost"
-            if reason == "non-finite":
-                self._computing.note_non_finite(hospital)
+            self._computing.note_refusal(hospital, reason)
             self._shares.entries.spend(hospital)
             self._proposals.refuse(step, reason)
             raise

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from splitledger.protocol.chunks import receive_chunks
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import Content, Expecting, Repeated, RepeatPass, RepeatSum
-from splitledger.protocol.models import Buffer, ModelError, NonFiniteError, TrunkModel
+from splitledger.protocol.models import ModelError, NonFiniteError, TrunkModel
 from splitledger.protocol.ports import Channel, DeclinedError, Workers
 from splitledger.protocol.steps import digest
 from splitledger.system.buffers import aligned_buffer
@@ -25,10 +25,9 @@ from splitledger.trunk.passes.admission import Admission
 NON_FINITE = digest(b"non-finite")  # is a result like any other, as a faulty machine may give it
 
 
-async def result_of(features: bytes, of_activations: Buffer, of_trunk: bytes, norm: float) -> bytes:
-    """Returns one digest of all that a pass gives to the hospital, the trunk and the log."""
-    sent = await digest_by_chunks(features), await digest_by_chunks(of_activations)
-    return digest(encode((*sent, of_trunk, norm)))
+def result_of(features: bytes, of_activations: bytes, of_trunk: bytes, norm: float) -> bytes:
+    """Returns one digest for the digests and the norm that a pass gives."""
+    return digest(encode((features, of_activations, of_trunk, norm)))
 
 
 @dataclass
@@ -67,10 +66,10 @@ class Witness:
             raise DeclinedError("model-failed") from None
 
     async def _add(self, channel: Channel, request: RepeatSum) -> bytes:
-        if request.size_bytes > self._admission.budget.pass_bytes // 3:
+        if max(request.sizes_bytes) > self._admission.budget.pass_bytes // 3:
             raise DeclinedError("no-room")
         await channel.send(Expecting())
-        terms = [(1.0, await _receive(channel, aligned_buffer(request.size_bytes))) for _ in "ab"]
+        terms = [(1.0, await _receive(channel, aligned_buffer(n))) for n in request.sizes_bytes]
         return await digest_by_chunks(await self._workers.run(self._model.add, None, terms))
 
     async def _pass(self, channel: Channel, request: RepeatPass) -> bytes:
@@ -97,8 +96,8 @@ class Witness:
             made = await self._passes.run(graph.finish, pulled)
         except NonFiniteError:
             return NON_FINITE
-        given = made.of_activations, made.trunk_digest, graph.gradient_norm
-        return await result_of(graph.features, *given)
+        sent = await digest_by_chunks(graph.features), await digest_by_chunks(made.of_activations)
+        return result_of(*sent, made.trunk_digest, graph.gradient_norm)
 
 
 async def _receive(channel: Channel, room: memoryview) -> memoryview:
