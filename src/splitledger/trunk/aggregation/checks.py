@@ -17,6 +17,7 @@ is told (`protocol/verdicts.py`). Where nobody agrees, all are doubted.
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -83,7 +84,7 @@ class Checks:
     def __post_init__(self) -> None:
         self._state = self._log.state
         self._usual: list[str] = []  # the last round's checkers, which have a state at hand
-        self._doubted: set[str] = set()
+        self._doubted: dict[str, float] = {}  # up to which round, once one has been begun for that
         self._waited_s = 0.0  # for the last round's checker, after this server was done
         self._hearing: set[asyncio.Task[None]] = set()
         self._heard = Signal()
@@ -97,7 +98,7 @@ class Checks:
         peers, self._usual = self._peers, self._choose()
         appliers, turn = [peers.name, *self._usual], version // CHECKPOINT_ROUNDS
         sides = sides_of(steps, appliers, self._may_add, peers.machines, turn)
-        side = self._side(peers.name, sides[peers.name])
+        side = self._side(peers.name, sides[peers.name], version)
         check = Check(CheckRound(version, steps[0].index, steps[-1].index + 1, side), steps)
         check.seen = self._state.position
         self._checker.note(check.own)
@@ -223,18 +224,21 @@ class Checks:
             " and ".join(differing),
             "this server" if is_outvoted and check.own.side.is_doubted else "these servers",
         )
-        self._doubted |= {self._peers.name, *(() if is_outvoted else differing)}
+        for server in self._peers.name, *(() if is_outvoted else differing):
+            self._doubted[server] = math.inf
         differed = Differed("round", sides_by(differing | {self._peers.name: own}), check.seen)
         if check.own.side.is_doubted and (is_outvoted or not are_alike):
             self._differences.report(differed)
 
-    def _side(self, applier: str, adders: tuple[str, ...]) -> Side:
-        is_doubted = applier in self._doubted
-        self._doubted.discard(applier)
+    def _side(self, applier: str, adders: tuple[str, ...], version: int) -> Side:
+        """A doubt holds for the next round that is begun, and for each further try of that one."""
+        if is_doubted := version <= self._doubted.get(applier, 0):
+            self._doubted[applier] = version
         return Side(adders, is_doubted)
 
     def _ask(self, check: Check, server: str, adders: tuple[str, ...]) -> None:
-        check.asked[server] = asked = _Asked(self._side(server, adders), now_s())
+        side = self._side(server, adders, check.own.version)
+        check.asked[server] = asked = _Asked(side, now_s())
         self._hearing.add(task := asyncio.create_task(self._hear(check, server, asked)))
         task.add_done_callback(self._hearing.discard)
 
@@ -247,7 +251,7 @@ class Checks:
         self._heard.notify()
         if not theirs and (asked.side.is_doubted or not check.agreed):
             self._peers.rest(server, "checker", SUSPECT_S)
-            self._doubted |= {server} if asked.side.is_doubted else set()
+            self._doubted |= {server: math.inf} if asked.side.is_doubted else {}
         await self._heard.until(lambda: check.agreed or check.asked.get(server) is not asked)
         if not check.agreed:
             return
@@ -270,7 +274,7 @@ class Checks:
             words += "and will begin again from the checkpoint"
             words += f". The fault may also lie with {adders}" if adders else ""
         log.error(words, server, request.version)
-        self._doubted.add(server)
+        self._doubted[server] = math.inf
 
     async def _answer_of(self, server: str, request: CheckRound) -> RoundDigests | None:
         with contextlib.suppress(LinkError):
