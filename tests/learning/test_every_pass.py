@@ -14,9 +14,9 @@ from splitledger.config.job import Data, Privacy, require_same_outputs
 from splitledger.config.versions import NEWEST, SECOND
 from splitledger.errors import BadInputError
 from splitledger.learning.augmentation import augmented
+from splitledger.learning.network.agreement import agreement_checks
 from splitledger.learning.network.building import network_of
 from splitledger.learning.network.check import check_network
-from splitledger.learning.network.check_as_run import checks_as_run
 from splitledger.learning.network.constants import require_same_constants
 from splitledger.learning.network.parts import Part
 from splitledger.learning.tensors import decode, encode
@@ -221,7 +221,7 @@ def test_a_bottom_keeps_its_attributes_until_its_own_step_goes_back():
         ({"trunk": "renormalises", "by_hand": True}, "reads its running statistics in training"),
         ({"trunk": "assigns and reads", "by_hand": True}, "reads its running statistics"),
         ({"trunk": "ties"}, r"`1\.0\.0\.weight` and `1\.0\.1\.weight` share their memory"),
-        ({"trunk": "strides"}, "other outputs than plain PyTorch"),
+        ({"trunk": "strides"}, "other logits .* is `1.0`. Call `contiguous"),
         ({"trunk": "recomputes"}, "backward pass draws random numbers"),
         ({"head": "draws from NumPy"}, "draws from `random` or NumPy"),
     ],
@@ -272,7 +272,7 @@ def build_large(setting):
 
 def test_a_norm_of_large_maps_is_not_refused_for_the_rounding_of_plain_pytorch():
     """The bias before the norm has no gradient, but PyTorch's long sums give it one."""
-    for check in checks_as_run(network_of(job_of(build_large), 3), batch_size=1):
+    for check in agreement_checks(network_of(job_of(build_large), 3), fewest=1, batch_size=1):
         check()
 
 

@@ -49,6 +49,11 @@ def mending_norms(arithmetic: int = NEWEST.arithmetic) -> Iterator[None]:
         _this_thread.arithmetic = before
 
 
+def arithmetic_now() -> int:
+    """Returns that of the pass which this thread is computing, or 0."""
+    return _this_thread.arithmetic
+
+
 def compiles(inputs: Tensor, *vectors: Tensor | None) -> bool:
     """Whether this thread gives a norm of these maps, with these weights, to the compiled code."""
     return _this_thread.arithmetic > THIRD.arithmetic and _is_covered(inputs, *vectors)

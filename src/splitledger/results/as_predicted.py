@@ -12,10 +12,10 @@ import torch
 from torch import Tensor, nn
 
 from splitledger.config.versions import SECOND
-from splitledger.learning.network.agreement import DrawsInAnyLayout
 from splitledger.learning.network.building import BuiltNetwork, as_received
 from splitledger.learning.network.joined import OFFSETS
 from splitledger.learning.network.old_sums import GroupNorms
+from splitledger.learning.network.torch_draws import DrawsInAnyLayout
 from splitledger.learning.offsets import shifted
 from splitledger.learning.tensors import Tensors
 from splitledger.results.model import OwnModel

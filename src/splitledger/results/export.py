@@ -27,10 +27,9 @@ from torch import Tensor, nn
 from splitledger.config.job import Job
 from splitledger.config.network import STAND_IN, NetworkChoice
 from splitledger.errors import BadInputError
-from splitledger.learning.network.agreement import DrawsInAnyLayout
 from splitledger.learning.network.building import BuiltNetwork, as_cut, blamed, network_of
 from splitledger.learning.network.cutting import InParts
-from splitledger.learning.network.definition import Setting, SplitNetwork
+from splitledger.learning.network.definition import SplitNetwork
 from splitledger.learning.network.joined import (
     EXPORTED_OFFSETS,
     GIVES_LOGITS,
@@ -44,6 +43,7 @@ from splitledger.learning.network.joined import (
 )
 from splitledger.learning.network.one_model import as_one_model
 from splitledger.learning.network.recording import tensors_in
+from splitledger.learning.network.torch_draws import DrawsInAnyLayout
 from splitledger.learning.network.user_code import folder_of, load_function, sources
 from splitledger.learning.network.views import LOGITS
 from splitledger.learning.offsets import shifted
@@ -153,7 +153,7 @@ def _untrained(network: BuiltNetwork, secret: bytes | None) -> SplitNetwork:
     common = as_cut(network.choice, network.setting, of_a_view=network.of_a_view)
     if secret is None:
         return common
-    own = as_cut(network.choice, Setting(network.setting.findings, (network.seed, secret)))
+    own = as_cut(network.choice, network.secret_setting(secret))
     return dataclasses.replace(common, bottom=own.bottom)
 
 

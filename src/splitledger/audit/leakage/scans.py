@@ -88,7 +88,9 @@ def attack_scans(victim: Victim) -> ScanLeak:
 
     if len(target := torch.cat(overheard[:scored])) < 2:
         raise BadInputError("The attacks on scans need two or more scans. Overhear more steps.")
-    attackers = build_network(job.network, Setting(network.findings, (job.seed, b"attacker")))
+    attackers = build_network(
+        job.network, Setting(network.findings, (job.seed, b"attacker"), network.arithmetic)
+    )
     own = attackers.parts["bottom"]
     if job.network.one_model:  # which has frozen it
         own.requires_grad_()

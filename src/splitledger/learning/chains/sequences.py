@@ -20,6 +20,7 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
+from splitledger.config.versions import FOURTH
 from splitledger.learning import norms
 from splitledger.learning.chains import stretches
 from splitledger.learning.chains.layers import Layer, Sizes, layer_of, suggests_channels_last
@@ -106,7 +107,7 @@ def _link_of(left: list[Any], shape: Sizes) -> stretches.Link | None:
     """Describes the next layer, if it would meet the kernel and leave its maps channels last."""
     layer, convolution = left[0], None
     if type(layer) in _CONVOLUTIONS and _is_simple(layer) and layer.groups == 1:
-        sizes = layer.stride, layer.padding, layer.dilation, (0,)
+        sizes = *_sizes_of(layer), (0,)
         if not (convolution := layer_of(shape, layer.weight.shape, False, *sizes)):
             return None
         shape = convolution.output_shape
@@ -193,8 +194,15 @@ def _layer_of(
     """Returns None unless the chains would compute it, and just as it stands."""
     if not _is_simple(convolution) or torch.is_autocast_enabled("cpu"):
         return None
-    sizes = convolution.stride, convolution.padding, convolution.dilation
-    return covered(inputs, weight, bias, *sizes, False, (0,), convolution.groups)
+    return covered(inputs, weight, bias, *_sizes_of(convolution), False, (0,), convolution.groups)
+
+
+def _sizes_of(convolution: Any) -> list[Sizes]:
+    """PyTorch also takes a list, or one number for all axes, as a user may have assigned."""
+    sizes = [convolution.stride, convolution.padding, convolution.dilation]
+    if norms.arithmetic_now() <= FOURTH.arithmetic:  # where the failure chose the layout
+        return sizes
+    return [tuple(each) if isinstance(each, Iterable) else (each,) for each in sizes]
 
 
 def _is_simple(convolution: Any) -> bool:

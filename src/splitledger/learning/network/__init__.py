@@ -8,7 +8,7 @@ lacking_files.py lists those in the job, and names any that it lacks
 building.py      calls it, and measures the network that it returns
 recording.py     writes down what a whole model's `forward` does
 cutting.py       cuts that in three, after two layers
-agreement.py     shows that the three compute what the whole model does
+modes.py         gives the three the model's modes, in training and in `eval`
 candidates.py    lists where else it could be cut
 pretrained.py    starts a whole model from a file of weights
 narrowing.py     plans how its cuts are narrowed to `network.cut_kib`
@@ -19,6 +19,8 @@ one_model.py     moves all that is learned into the trunk
 parts.py         makes each of its three modules a pure function of named weights
 torch_draws.py   makes dropout and initial weights a pure function of a key
 check.py         tries a user's network for what would spoil a run
+agreement.py     shows that the parts, as they are run, compute what a fresh model does
+check_as_run.py  looks for what no single step would show
 left_out.py      names what a whole model, or its file of weights, has in vain
 check_task.py    tries its task, its augmentation and its schedule likewise
 joined.py        makes one module of the three, and loads an exported one

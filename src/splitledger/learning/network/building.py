@@ -21,7 +21,7 @@ from torch import Tensor, nn
 
 from splitledger.config.job import Job
 from splitledger.config.network import STAND_IN, CutFormat, NetworkChoice, left_wide
-from splitledger.config.versions import FIRST, SECOND, THIRD
+from splitledger.config.versions import FIRST, FOURTH, SECOND, THIRD
 from splitledger.errors import BadInputError, is_passing
 from splitledger.learning import draws
 from splitledger.learning.chains.layers import kernel
@@ -30,7 +30,8 @@ from splitledger.learning.losses import Loss
 from splitledger.learning.network.cutting import CutError, cut
 from splitledger.learning.network.definition import Setting, SplitNetwork
 from splitledger.learning.network.ending import Ending
-from splitledger.learning.network.joined import layers_of, start_in_training
+from splitledger.learning.network.joined import as_one_module, layers_of, start_in_training
+from splitledger.learning.network.modes import following_in, keep_frozen_in_eval
 from splitledger.learning.network.narrowing import Start, Whole, formats_within, start_of, whole_of
 from splitledger.learning.network.one_model import OF_THE_HEAD, as_one_model
 from splitledger.learning.network.own_files import watched
@@ -47,7 +48,7 @@ from splitledger.learning.products import reroute_products
 from splitledger.learning.studies import SYNTHETIC_FINDINGS, Floats
 from splitledger.learning.tasks.findings import Findings
 from splitledger.learning.tasks.task import Task
-from splitledger.learning.tensors import from_wire, to_wire
+from splitledger.learning.tensors import from_wire, tensors_of, to_wire
 from splitledger.learning.wire import wire_of
 
 _MADE_UP_FINDINGS = 2
@@ -87,7 +88,8 @@ def narrow_start(choice: NetworkChoice, setting: Setting) -> Start:
     """It is of the public build even for a secret one, whose codes the same trunk must read."""
     if not choice.cut_kib:
         return Start(Plan(), [])
-    return _narrow_start(msgspec.msgpack.encode(choice), Setting(setting.findings, setting.key[:1]))
+    public = dataclasses.replace(setting, key=setting.key[:1])
+    return _narrow_start(msgspec.msgpack.encode(choice), public)
 
 
 @functools.lru_cache(maxsize=4)
@@ -122,7 +124,8 @@ def _in_three(
     with blamed(
         choice, "the model cannot take `input_shape`", "Change `input_shape` or the model."
     ):
-        bottom, trunk, head = cut(network.model, tuple(network.input_shape), choice.cut_after)
+        shape, following = tuple(network.input_shape), following_in(setting.arithmetic)
+        bottom, trunk, head = cut(network.model, shape, choice.cut_after, following)
     if choice.weights:
         load_weights(network.model, [bottom, trunk], folder_of(choice) / choice.weights)
     return dataclasses.replace(network, bottom=bottom, trunk=trunk, head=head)
@@ -132,7 +135,10 @@ def as_defined(
     choice: NetworkChoice, setting: Setting, chance: KeyedDraws | None = None
 ) -> SplitNetwork:
     """What the function returns, in training mode and with weights of its own."""
-    start_in_training(network := as_returned(choice, setting, chance))
+    network = as_returned(choice, setting, chance)
+    if setting.arithmetic > FOURTH.arithmetic:
+        keep_frozen_in_eval(as_one_module(network))
+    start_in_training(network)
     for layer in layers_of(network).values():
         for weight in layer.parameters():  # its memory may be a global's, which every build shares
             weight.data = weight.data.clone()
@@ -201,12 +207,14 @@ class BuiltNetwork:
         if uses_chains := arithmetic != FIRST.arithmetic:
             kernel()  # which refuses an installation that lacks it
         self.arithmetic, self.uses_chains = arithmetic, uses_chains
-        self.choice, self.seed, self.setting = choice, seed, Setting(findings, (seed,))
+        self.choice, self.seed, self.setting = choice, seed, Setting(findings, (seed,), arithmetic)
         self.of_a_view = LOGITS  # as release 0.3.0 assumed, and as variables require
         if choice.views > 1 and not choice.variables and arithmetic > SECOND.arithmetic:
             one = replace(left_wide(choice), views=1)
             self.of_a_view = BuiltNetwork(one, seed, findings, arithmetic).ending.in_each_mode
-        network = build_network(choice, self.setting, of_a_view=self.of_a_view)
+        in_three = as_cut(choice, self.setting, of_a_view=self.of_a_view)
+        network = as_one_model(in_three, findings) if choice.one_model else in_three
+        self.names_in_the_model = _names_in(as_one_module(in_three), nn.ModuleDict(network.parts))
         self.packing, self.narrowing = packing_of(choice), narrow_start(choice, self.setting).plan
         self.input_shape = tuple(network.input_shape)  # of a whole study, as it is packed
         self.task, self.optimisers = network.task, network.optimisers
@@ -276,10 +284,19 @@ class BuiltNetwork:
         """Of what the head gives in a step, and of true labels."""
         return self.ending.training_loss()
 
-    def uncut(self) -> SplitNetwork:
+    def uncut(self, is_pretrained: bool = False) -> SplitNetwork:
         """Builds the network anew, so that it takes whole studies but runs as it was written."""
         network = as_defined(self.choice, self.setting)
+        if is_pretrained and network.model is not None and self.choice.weights:
+            load_weights(network.model, [], folder_of(self.choice) / self.choice.weights)
         return for_studies(network, self.packing, self.setting.findings, self.of_a_view)
+
+    def left_wide(self) -> "BuiltNetwork":
+        """Returns the same network without the projections of `network.cut_kib`."""
+        if not self.choice.cut_kib:
+            return self
+        given = self.seed, self.setting.findings, self.arithmetic
+        return BuiltNetwork(left_wide(self.choice), *given)
 
     def fits(self, findings: int) -> bool:
         return self.logit_shape == self.task.logit_shape(findings, self.input_shape)
@@ -303,7 +320,7 @@ class BuiltNetwork:
         """The matrices of the bottom and the trunk that were loaded, and not drawn at random."""
         if self.choice.build == STAND_IN:
             return frozenset()
-        setting = Setting(self.setting.findings, (self.seed + 1,))
+        setting = dataclasses.replace(self.setting, key=(self.seed + 1,))
         # Projections that are left at zero take no time to fit, and do not count as loaded.
         parts = build_network(self.choice, setting, start=Start(self.narrowing, [])).parts
         other = Part("bottom", parts["bottom"]).initial | Part("trunk", parts["trunk"]).initial
@@ -321,10 +338,13 @@ class BuiltNetwork:
     def bottom_of(self, job: Job, secret: bytes) -> Part:
         return self.bottom if job.has_common_bottom else self.secret_bottom(secret)
 
+    def secret_setting(self, secret: bytes) -> Setting:
+        return dataclasses.replace(self.setting, key=(self.seed, secret))
+
     def secret_bottom(self, secret: bytes) -> Part:
         if self.choice.one_model:
             return self.bottom
-        network = build_network(self.choice, Setting(self.setting.findings, (self.seed, secret)))
+        network = build_network(self.choice, self.secret_setting(secret))
         bottom = self._part("bottom", network.parts["bottom"])
         bottom.trained, bottom.keys_draws = self.bottom.trained, self.bottom.keys_draws
         bottom.copies_input = self.bottom.copies_input
@@ -438,6 +458,13 @@ class BuiltNetwork:
         for counted in (inputs if part.copies_input else given, *part.initial.values()):
             kept.pop(counted.untyped_storage().data_ptr(), None)
         return output.detach(), list(kept.values())
+
+
+def _names_in(model: nn.Module, parts: nn.Module) -> dict[str, str]:
+    """Returns the model's own name for each layer and tensor of the parts that it has."""
+    own, theirs = ([*e.named_modules(), *tensors_of(e).items()] for e in (model, parts))
+    names = {id(each): name for name, each in own}
+    return {name: names[id(each)] for name, each in theirs if id(each) in names}
 
 
 def _inner_bytes(kept: list[int]) -> int:

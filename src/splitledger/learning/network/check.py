@@ -22,11 +22,9 @@ from splitledger.config.job import Job
 from splitledger.config.network import STAND_IN, NetworkChoice, left_wide
 from splitledger.config.versions import SECOND
 from splitledger.learning import draws, optimisers
-from splitledger.learning.chains.routing import using_chains
-from splitledger.learning.network.agreement import agreement_trials, require_agreement
+from splitledger.learning.network.agreement import agreement_checks, require_agreement
 from splitledger.learning.network.building import (
     BuiltNetwork,
-    as_cut,
     as_defined,
     as_received,
     blamed,
@@ -36,7 +34,6 @@ from splitledger.learning.network.building import (
 )
 from splitledger.learning.network.check_as_run import checks_as_run
 from splitledger.learning.network.check_task import check_outputs, check_task
-from splitledger.learning.network.definition import SplitNetwork
 from splitledger.learning.network.left_out import check_left_out
 from splitledger.learning.network.own_files import files_read, how_to_list
 from splitledger.learning.network.parts import Part
@@ -88,7 +85,6 @@ def checks_of(job: Job, findings: int | None = None, node: str = "") -> list[Che
     job = replace(job, network=left_wide(job.network))
     network, fewest = network_of(job, findings), _last_batch(job, node)
     secret_bottom = functools.cache(functools.partial(network.secret_bottom, b"made up"))
-    whole = functools.cache(functools.partial(as_cut, job.network, network.setting))
 
     @functools.cache
     def values_after(parts: int) -> Tensor:
@@ -108,13 +104,13 @@ def checks_of(job: Job, findings: int | None = None, node: str = "") -> list[Che
         checks.append(given(place, _check_pure, network, part))
     for part in network.in_rounds if job.network.one_model else network.parts:
         checks.append(functools.partial(check_optimiser, network, part))
-    if job.network.cut_after:
-        for trial in agreement_trials(fewest, job.batch_size):
-            checks.append(functools.partial(_check_agreement, network, whole, trial))
     checks += [
         functools.partial(_check_scores_one_study, network),
         functools.partial(_check_keeps_nothing, network),
     ]
+    of_logits = functools.partial(given, len(network.parts))
+    checks += [functools.partial(check_outputs, network), of_logits(_check_loss, network)]
+    checks += agreement_checks(network, fewest, job.batch_size)
     if not job.has_common_bottom:
         checks.append(lambda: require_no_shared_draw(network, secret_bottom()))
     if node != TRUNK:  # a server should start quickly, and every hospital will try this
@@ -122,10 +118,8 @@ def checks_of(job: Job, findings: int | None = None, node: str = "") -> list[Che
         if job.network.cut_after:
             checks.append(functools.partial(check_left_out, job, network))
         if job.versions.arithmetic > SECOND.arithmetic:  # a stored job must still resume
-            checks += checks_as_run(network, job.batch_size)
-    of_logits = functools.partial(given, len(network.parts))
-    checks.append(functools.partial(check_outputs, network))
-    checks += [of_logits(_check_loss, network), of_logits(check_task, job, network)]
+            checks += checks_as_run(network)
+    checks.append(of_logits(check_task, job, network))
     if job.data.findings and network.task.label_kind != "mask":
         checks.append(of_logits(_check_missing_labels, network))
     return [*checks, functools.partial(_check_scans_stay, network)]
@@ -157,12 +151,11 @@ def check_last_batch(network: BuiltNetwork, hospital: str, studies: int) -> None
         for part in network.parts:
             skips = network.made_up_skips(part, studies)
             values = as_received(part.train(part.initial, values, skips=skips).output)
-        if network.choice.cut_after:
-            whole = as_cut(left_wide(network.choice), network.setting)
-            require_agreement(whole, studies, training=True)
-            if studies == 1:  # the one size that `check_network` may have left out
-                whole, sizes = as_defined(network.choice, network.setting), [network.packing.views]
-                require_same_calls(whole, network.choice.cut_after, sizes, training=True)
+        if network.choice.build != STAND_IN:
+            require_agreement(network.left_wide(), studies)
+        if network.choice.cut_after and studies == 1:  # which `check_network` may have left out
+            whole, sizes = as_defined(network.choice, network.setting), [network.packing.views]
+            require_same_calls(whole, network.choice.cut_after, sizes, training=True)
 
 
 def _check_files(choice: NetworkChoice) -> None:
@@ -181,17 +174,6 @@ def _check_initial_weights(network: BuiltNetwork, secret_bottom: Part) -> None:
             "The bottom starts from weights that the trunk servers know too, so they could "
             "reconstruct the scans from its activations."
         )
-
-
-def _check_agreement(
-    network: BuiltNetwork,
-    whole: Callable[[], SplitNetwork],
-    trial: Callable[[SplitNetwork], None],
-) -> None:
-    with blamed(network.choice, "the model fails on a batch", "Fix its `forward`."):
-        built = whole()
-        with using_chains(network.uses_chains):
-            trial(built)
 
 
 def _check_short_batch(network: BuiltNetwork, part: Part, studies: int, inputs: Tensor) -> None:
@@ -354,7 +336,7 @@ def _check_loss(network: BuiltNetwork, logits: Tensor) -> None:
 
     fix = (
         f"The loss must return one number from logits {[*logits.shape]} and labels "
-        f"{[*labels.shape]}."
+        f"{[*labels.shape]}, and cannot read what `forward` has left in the model."
     )
     _check_repeats(network, "the loss", fix, loss)
     is_new = network.arithmetic > SECOND.arithmetic  # a stored job must still resume

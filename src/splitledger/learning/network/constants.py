@@ -143,7 +143,7 @@ def _if_edited(job: Job, earlier: Job, ask: Callable[[int], _Found]) -> _Found |
 
 def _constants(job: Job, findings: int, seed: int) -> _Constants:
     """The shape and the digest of each. They go without names, as a layer may be moved."""
-    network = build_network(job.network, Setting(findings, (seed,)))
+    network = build_network(job.network, Setting(findings, (seed,), job.versions.arithmetic))
     whole = nn.ModuleDict(network.parts) if network.model is None else network.model
     found = set()
     norms = (layer for layer in whole.modules() if isinstance(layer, _NormBase))

@@ -6,9 +6,11 @@ first cut, and what the head needs from the trunk the second. What the head need
 a *skip*, and stays in the hospital. Whatever does not depend on the scans, such as a table of
 positions, is computed by the part that uses it, and so crosses nothing.
 
-The result is three ordinary modules, which hold the model's own layers under their own names.
+The result is three ordinary modules, which hold the model's own layers under their own names. A
+weight that a layer's hook uses, such as an adapter's, joins that layer's part.
 """
 
+import collections
 import contextlib
 import difflib
 import math
@@ -22,6 +24,13 @@ import torch
 from torch import Tensor, fx, nn
 
 from splitledger.errors import BadInputError
+from splitledger.learning.network.modes import (
+    EVERYTHING,
+    Following,
+    Switches,
+    is_measured,
+    settings_in_eval,
+)
 from splitledger.learning.network.recording import (
     BATCHES,
     Recording,
@@ -107,6 +116,11 @@ class Program:
         """The names of the model's layers and tensors."""
         return {str(node.target) for node in self.nodes if node.op in ("call_module", "get_attr")}
 
+    @property
+    def reached(self) -> set[str]:
+        """The names of the weights that its closed layers use by a hook or a closure."""
+        return {name for node in self.nodes for name in node.meta.get("reached", ())}
+
     def run(self, layers: nn.Module, given: Tensor, skips: Iterable[Tensor]) -> list[Tensor]:
         inputs = self.received.unpack(given) if self.received else [given]
         values: dict[fx.Node, Any] = dict(zip(self.inputs, [*inputs, *skips], strict=True))
@@ -125,13 +139,17 @@ class Program:
 class Piece(nn.Module):
     """A bottom with skips returns them after its activations, and a head takes them likewise."""
 
-    def __init__(self, model: nn.Module, programs: dict[bool, Program]) -> None:
+    def __init__(
+        self, model: nn.Module, programs: dict[bool, Program], held: set[str], in_eval: Switches
+    ) -> None:
         super().__init__()
         self._programs = programs  # by whether it is training
         self._sent, outputs = programs[True].sent, programs[True].outputs
         self.has_skips = self._sent is not None and len(outputs) > len(self._sent.shapes)
-        for name in sorted(programs[True].uses | programs[False].uses):
+        self.reaches_round = bool(programs[True].reached | programs[False].reached)
+        for name in sorted(held):
             _borrow(self, model, name)
+        self._in_eval = in_eval  # after the layers, which `deepcopy` must come to first
 
     def train(self, mode: bool = True) -> "Piece":
         if not mode:
@@ -167,7 +185,8 @@ class Piece(nn.Module):
         return self._sent.unpack(payload) if self._sent else [payload]
 
     def forward(self, given: Tensor, *skips: Tensor) -> Tensor | tuple[Tensor, ...]:
-        outputs = self._programs[self.training].run(self, given, skips)
+        with contextlib.nullcontext() if self.training else self._in_eval.thrown():
+            outputs = self._programs[self.training].run(self, given, skips)
         return tuple(outputs) if self.has_skips else outputs[0]
 
 
@@ -194,14 +213,55 @@ class InParts(nn.Module):
         return self.head(self.trunk(activations), *skips)
 
 
-def cut(model: nn.Module, input_shape: tuple[int, ...], after: tuple[str, str]) -> list[Piece]:
+def cut(
+    model: nn.Module,
+    input_shape: tuple[int, ...],
+    after: tuple[str, str],
+    following: Following = EVERYTHING,
+) -> list[Piece]:
     layers = [own_name(model, name) for name in after]
     opened = enclosing(layers)
     try:
-        recordings = [record(model, input_shape, opened, training) for training in (True, False)]
+        recordings = [record(model, input_shape, opened, mode, following) for mode in (True, False)]
     except UntraceableError as error:
         raise untraceable(model, error) from None
-    return [Piece(model, programs) for programs in plan(model, recordings, *layers)]
+    parts = plan(model, recordings, *layers)
+    held = _with_what_hooks_use(model, parts)
+    in_eval = _switches(model, opened, recordings[1], held) if following.modes else Switches()
+    return [Piece(model, *each, in_eval) for each in zip(parts, held, strict=True)]
+
+
+def _with_what_hooks_use(model: nn.Module, parts: list[dict[bool, Program]]) -> list[set[str]]:
+    """Names each part's layers and tensors, with whatever training changes and it alone reaches."""
+    uses = [programs[True].uses | programs[False].uses for programs in parts]
+    taken = {id(each) for names in uses for each in _held(model, names).values()}
+
+    def wanted(weights: set[str]) -> Iterator[str]:
+        for name in (each for each in weights if id(_found(model, each)) not in taken):
+            owner = model.get_submodule(place := name.rpartition(".")[0])
+            if is_measured(owner) and (owner.training or _found(model, name).requires_grad):
+                yield place
+            elif _found(model, name).requires_grad:
+                yield name
+
+    reached = [{*wanted(programs[True].reached | programs[False].reached)} for programs in parts]
+    users = collections.Counter(name for names in reached for name in names)
+    return [
+        own | {n for n in more if users[n] == 1} for own, more in zip(uses, reached, strict=True)
+    ]
+
+
+def _switches(
+    model: nn.Module, opened: set[str], scoring: Recording, held: list[set[str]]
+) -> Switches:
+    """A norm layer that no part holds has no statistics, and so stays as it was trained."""
+    settings, taken = settings_in_eval(model, opened), _held(model, set[str]().union(*held))
+    measured = set(map(id, taken.values()))
+    return Switches(
+        (layer, settings.get(name, {}) | {"training": scoring.training.get(name, False)})
+        for name, layer in model.named_modules()
+        if not is_measured(layer) or id(layer.running_mean) in measured
+    )
 
 
 def enclosing(layers: Iterable[str]) -> set[str]:

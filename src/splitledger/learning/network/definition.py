@@ -10,6 +10,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any, Literal
 
+from splitledger.config.versions import NEWEST
 from splitledger.learning.losses import Loss
 
 if TYPE_CHECKING:
@@ -85,10 +86,12 @@ class Setting:
             servers are given a made-up number.
         key: What seeds torch's random numbers while the network is built. Your code does not need
             the key, and must not print it, because it may hold a hospital's secret.
+        arithmetic: The job's version of the arithmetic, which your code does not need either.
     """
 
     findings: int
     key: tuple[int | bytes, ...] = field(default=(0,), repr=False)
+    arithmetic: int = field(default=NEWEST.arithmetic, repr=False)
 
     @property
     def is_secret(self) -> bool:

@@ -116,6 +116,13 @@ def start_in_training(network: SplitNetwork) -> None:
         layer.train()
 
 
+def as_one_module(network: SplitNetwork) -> nn.Module:
+    """Returns a module that holds all its layers."""
+    from torch import nn
+
+    return nn.ModuleDict(network.parts) if network.model is None else network.model
+
+
 def layers_of(network: SplitNetwork) -> OrderedDict[str, nn.Module]:
     """From scans to logits. A model that was given whole is run as it was written."""
     from splitledger.learning.network.cutting import Logits

@@ -69,7 +69,10 @@ def start_of(choice: NetworkChoice, build: Callable[[Setting], SplitNetwork], of
             f'`network.cut` cannot be "{cut}" with `cut_kib = {choice.cut_kib}`, because narrowed '
             "activations have no zeros to leave out. Remove `cut`."
         )
-    return Start(plan, passes.bases(plan, lambda: build(Setting(findings, (*of.key, b"another")))))
+    return Start(
+        plan,
+        passes.bases(plan, lambda: build(Setting(findings, (*of.key, b"another"), of.arithmetic))),
+    )
 
 
 def whole_of(choice: NetworkChoice, network: SplitNetwork, findings: int) -> Whole:

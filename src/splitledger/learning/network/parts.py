@@ -1,7 +1,8 @@
 """Turns an `nn.Module` into a pure function of named weights.
 
 Passes run side by side on different versions, so no module holds weights. Each thread has a hollow
-copy of the module, and a pass lends it the tensors of the version that it reads.
+copy of the module, and a pass lends it the tensors of the version that it reads. If a hook reaches
+round the copy for a weight, that is exchanged for the pass's wherever it is used.
 
 Running statistics are weights too, and a pass may not change them. It reports what its own batch
 measured, beside its gradients and under the statistic's name. A bottom's and a head's are blended
@@ -43,6 +44,7 @@ from splitledger.learning.chains.tiles import FirstLayer
 from splitledger.learning.network.cutting import Piece, keeping_autocast
 from splitledger.learning.network.definition import PartName
 from splitledger.learning.network.isolation import alone
+from splitledger.learning.network.modes import Switches, following_in
 from splitledger.learning.network.projections import Narrowed
 from splitledger.learning.network.torch_draws import LateKey, NoDraws, draws_of
 from splitledger.learning.network.views import ViewsBottom
@@ -102,6 +104,11 @@ class Part:
         for weight in parameters.values():
             weight.data = torch.empty(0)
         self._hollow = module
+        reaches_round = any(isinstance(e, Piece) and e.reaches_round for e in module.modules())
+        self._reached = weights if reaches_round else {}  # which every copy shares with the model
+        self._follows_modes = is_users and following_in(arithmetic).modes
+        layers = module.modules() if self._follows_modes and not self._is_all_plain else ()
+        self._in_eval = Switches((each, {"training": False}) for each in layers)
         places = (
             module.named_parameters(remove_duplicate=False),
             module.named_buffers(remove_duplicate=False),
@@ -167,6 +174,14 @@ class Part:
         view.trained, view.name = trained, name
         return view
 
+    def for_a_trial(self, has_own_kernels: bool) -> "Part":
+        """Returns a view that draws as its caller does, and is in training mode in any step."""
+        view = copy.copy(self)
+        view.keys_draws = view._is_fixed = False
+        if not has_own_kernels:
+            view._kernels = functools.partial(keeping_autocast, True)
+        return view
+
     def blend_statistics(self, state: Tensors, measured: Tensors) -> None:
         """Moves the running statistics as the pass that has `measured` would have in PyTorch."""
         for name, momentum in self.momenta.items():
@@ -190,9 +205,13 @@ class Part:
         return module
 
     def _new_module(self) -> nn.Module:
-        module = copy.deepcopy(self._hollow)
+        module = self._copy()
         module.train()
         return module
+
+    def _copy(self) -> nn.Module:
+        with alone(self.is_users):  # as a pass that scores puts the original in `eval`
+            return copy.deepcopy(self._hollow, {id(each): each for each in self._reached.values()})
 
     def _call(
         self,
@@ -218,7 +237,11 @@ class Part:
             lent = {f"module.{name}": weight.clone() for name, weight in lent.items()}
         chance = self._draws(self.name, *key) if self.keys_draws else contextlib.nullcontext()
         lending = _reparametrize_module(module, lent, tie_weights=self._has_ties)
-        with alone(self.is_users), self._kernels(), chance, lending:
+        own = dict(zip(self.initial, lent.values(), strict=True)) if self._reached else {}
+        exchanged = {id(each): own[name] for name, each in self._reached.items()}
+        reaching = _Exchanging(exchanged) if exchanged else contextlib.nullcontext()
+        modes = contextlib.nullcontext() if training else self._in_eval.thrown()
+        with alone(self.is_users), self._kernels(), chance, lending, reaching, modes:
             is_plain = training and self.name != "head" and self._has_no_users_code()
             if isinstance(through, BottomRun):
                 output = through(module, given[0], is_plain)
@@ -237,10 +260,10 @@ class Part:
     def _module_for_a_pass(self, training: bool) -> nn.Module:
         if not training and self._has_no_users_code():
             if not hasattr(self._threads, "scoring"):
-                self._threads.scoring = copy.deepcopy(self._hollow)
-            module = self._threads.scoring
+                self._threads.scoring = self._copy()
+            module: nn.Module = self._threads.scoring
         elif not training:
-            module = copy.deepcopy(self._hollow)
+            module = self._copy()
         elif self.name == "bottom" and not (self.trusts_its_trial or self._has_no_users_code()):
             # Other steps go forward before this one goes back, and may set the same attributes.
             module = self._new_module()
@@ -248,7 +271,9 @@ class Part:
             module = self.own_module()
         in_eval = () if self.trusts_its_trial else (e for e in module.modules() if not e.training)
         caching = [each for each in in_eval if type(each).train is not nn.Module.train]
-        return module if training and not caching else _EnteringEval(module, caching, training)
+        if training and not caching:
+            return module
+        return _EnteringEval(module, caching, training, calls_eval=self._follows_modes)
 
     @contextlib.contextmanager
     def _going_backward(self) -> Iterator[None]:
@@ -273,11 +298,28 @@ def _kernels_of(arithmetic: int) -> Iterator[None]:
         yield
 
 
-class _Lending(TorchFunctionMode):
+class _Exchanging(TorchFunctionMode):
+    """Puts other tensors in the place of some, which are given by their IDs."""
+
+    def __init__(self, others: dict[int, Tensor]) -> None:
+        super().__init__()
+        self._others = others
+
+    def __torch_function__(
+        self, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: Any = None
+    ) -> Any:
+        args, kwargs = tree_map(self._in_place_of, (args, kwargs or {}))
+        return func(*args, **kwargs)
+
+    def _in_place_of(self, given: object) -> object:
+        return self._others.get(id(given), given)
+
+
+class _Lending(_Exchanging):
     """A hook may name a weight of the hollow module. It is given a copy of its pass's instead."""
 
     def __init__(self, names: dict[int, str], weights: Tensors) -> None:
-        super().__init__()
+        super().__init__({})
         self._names, self._weights = names, weights
         self._copies: Tensors = {}
 
@@ -288,13 +330,7 @@ class _Lending(TorchFunctionMode):
             raise ValueError("a hook of `register_hook` changes a weight")
         return changed
 
-    def __torch_function__(
-        self, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: Any = None
-    ) -> Any:
-        args, kwargs = tree_map(self._lent, (args, kwargs or {}))
-        return func(*args, **kwargs)
-
-    def _lent(self, given: object) -> object:
+    def _in_place_of(self, given: object) -> object:
         if (name := self._names.get(id(given))) and name not in self._copies:
             self._copies[name] = self._weights[name].detach().clone()
         return self._copies[name] if name else given
@@ -306,9 +342,12 @@ class _EnteringEval(nn.Module):
     The `caching` layers are in `eval` already, and so have done that with the weights of the build.
     """
 
-    def __init__(self, module: nn.Module, caching: list[nn.Module], training: bool) -> None:
+    def __init__(
+        self, module: nn.Module, caching: list[nn.Module], training: bool, calls_eval: bool
+    ) -> None:
         super().__init__()
         self.module, self._caching, self.training = module, caching, training
+        self._enter = module.eval if calls_eval else functools.partial(module.train, False)
 
     def forward(self, *given: Tensor) -> object:
         for layer in self._caching:  # only now that it has weights
@@ -318,7 +357,7 @@ class _EnteringEval(nn.Module):
             for each, mode in modes.items():
                 each.training = mode
         if not self.training:
-            self.module.train(False)
+            self._enter()
         return self.module(*given)
 
 
@@ -350,12 +389,16 @@ class PartPass:
         return found | self.statistics
 
 
+def place_of(layer: nn.Module) -> str:
+    """Returns its name in the parts, such as "trunk.norm1"."""
+    return str(vars(layer).get(_PLACE, "outside the parts"))
+
+
 def follow_layers(tell: Callable[[str], None]) -> None:
     """From now on this process tells of each layer of a part as it begins, forward or backward."""
 
     def named(layer: nn.Module) -> str:
-        place = vars(layer).get(_PLACE, "outside the parts")
-        return f"`{place}`, {type(layer).__name__}({layer.extra_repr()})"
+        return f"`{place_of(layer)}`, {type(layer).__name__}({layer.extra_repr()})"
 
     def before(layer: nn.Module, _: object) -> None:
         tell(f"{named(layer)}, going forward")

@@ -24,6 +24,7 @@ from torch import Tensor, fx, nn
 from torch.overrides import TorchFunctionMode
 
 from splitledger.learning.network.counts import Counts
+from splitledger.learning.network.modes import EVERYTHING, Following, Switches, is_measured
 from splitledger.learning.network.torch_draws import AsTheDefault, rewinds_so_far
 from splitledger.learning.tensors import tensors_of
 
@@ -51,7 +52,10 @@ class UntraceableError(Exception):
 
 
 class Recording(NamedTuple):
-    """A node's `meta` has its `place` and `caller`; a tensor's also `shapes`, `dtype`, `source`."""
+    """A node's `meta` has its `place` and `caller`; a tensor's also `shapes`, `dtype`, `source`.
+
+    A closed layer's has the weights that it has `reached` by a hook or a closure, by their names.
+    """
 
     nodes: list[fx.Node]  # those that the output needs, in the order in which they ran
     scans: fx.Node
@@ -66,11 +70,18 @@ class Recording(NamedTuple):
 
 
 def record(
-    model: nn.Module, input_shape: tuple[int, ...], opened: Collection[str], training: bool
+    model: nn.Module,
+    input_shape: tuple[int, ...],
+    opened: Collection[str],
+    training: bool,
+    following: Following = EVERYTHING,
 ) -> Recording:
-    first, second = (_Recorder(model, opened, training) for _ in BATCHES)
-    output = first.run(input_shape, BATCHES[0])
-    second.run(input_shape, BATCHES[1])
+    first, second = (_Recorder(model, opened, training, following) for _ in BATCHES)
+    modes = {name: module.training for name, module in first.model.named_modules()}
+    layers = model.named_modules() if following.modes else ()  # which a closure may ask
+    with Switches((each, {"training": modes.get(n, training)}) for n, each in layers).thrown():
+        output = first.run(input_shape, BATCHES[0])
+        second.run(input_shape, BATCHES[1])
     for node, other in zip([*first.graph.nodes], second.graph.nodes, strict=False):
         _merge(node, other, first.studies)
     needed = ancestors([output])
@@ -115,10 +126,22 @@ def tensors_in(value: Any) -> list[Tensor]:
 class _Recorder(TorchFunctionMode):
     """It hooks a copy of the model, and watches one thread, so other threads may be training."""
 
-    def __init__(self, model: nn.Module, opened: Collection[str], training: bool) -> None:
+    def __init__(
+        self, model: nn.Module, opened: Collection[str], training: bool, following: Following
+    ) -> None:
         super().__init__()
         self.model = copy.deepcopy(model)  # weights too, which `train` or `forward` may write to
-        self.model.train(training)
+        if following.modes and not training:
+            self.model.eval()
+        else:
+            self.model.train(training)
+        self._weights = _weights_of(self.model) if following.weights else {}
+        # A closure has the model itself, and not the copy.
+        theirs = _weights_of(model) if following.weights else {}
+        own = tensors_of(self.model)
+        self._copies = {place: own[name] for place, name in theirs.items() if name in own}
+        self._held: set[int] = set()  # by the closed layer that is running, or given to it
+        self._reached: set[str] = set()
         self.graph, self._chance = fx.Graph(), AsTheDefault("recording")
         self.rewinding, self._rewinds = set[str](), rewinds_so_far()
         self.counting, self._counts, self.has_other_logits = set[str](), Counts(), False
@@ -167,6 +190,10 @@ class _Recorder(TorchFunctionMode):
     ) -> Any:
         kwargs, name = kwargs or {}, getattr(func, "__name__", "")
         given = tensors_in((args, kwargs))
+        reached = {id(self._copies.get(id(e), e)) for e in given if id(e) not in self._held}
+        if any(id(each) in self._copies for each in given):
+            args, kwargs = mapped(lambda each: self._copies.get(id(each), each), (args, kwargs))
+            given = tensors_in((args, kwargs))
         versions = {id(each): each._version for each in given}
         result = func(*args, **kwargs)
         written = [each for each in given if each._version != versions[id(each)]]
@@ -175,6 +202,8 @@ class _Recorder(TorchFunctionMode):
         is_nonzero = name == "where" and len(args) + len(kwargs) == 1
         self._counts.follow("nonzero" if is_nonzero else name, given, vary, tensors_in(result))
         if self._closed_call:
+            if tensors_in(result):  # and so it is no mere question, as for the device
+                self._reached |= {self._weights[each] for each in reached if each in self._weights}
             return result
         attribute = getattr(func.__self__, "__name__", "") if name == "__get__" else name
         if self._counts.is_read_by(attribute, given):
@@ -195,14 +224,15 @@ class _Recorder(TorchFunctionMode):
         for memory in {*map(_memory, made)} - {*map(_memory, given)} | {*map(_memory, written)}:
             self._sources[memory] = max(self._sources.get(memory, Source.CONSTANTS), *sources)
 
-    def _enter(self, name: str, _: nn.Module, args: Any, kwargs: Any) -> None:
+    def _enter(self, name: str, layer: nn.Module, args: Any, kwargs: Any) -> None:
         self._note_rewinding()
         self._running.append(name)
         if not self._closed_call and name not in self._opened:
             with torch._C.DisableTorchFunction():
                 call = mapped(lambda each: each, (args, kwargs))  # the layer may empty a list
                 self._closed_call = call, {id(each): each._version for each in tensors_in(call)}
-            self._closed_depth = len(self._running)
+            self._held = {*map(id, tensors_of(layer).values()), *map(id, tensors_in(call))}
+            self._closed_depth, self._reached = len(self._running), set()
 
     def _leave(self, name: str, _: nn.Module, __: Any, result: Any) -> Any:
         self._note_rewinding()
@@ -226,6 +256,8 @@ class _Recorder(TorchFunctionMode):
             return result
         args, kwargs = mapped(self._argument, call)
         node = self._add(op, target, *args, **kwargs)
+        if op == "call_module":
+            node.meta["reached"] = self._reached
         if written:
             for tensor, before in [*self._nodes.values()]:
                 if _memory(tensor) in written and tensor is not result:
@@ -263,6 +295,13 @@ class _Recorder(TorchFunctionMode):
 
     def _source(self, tensor: Tensor) -> Source:
         return self._sources.get(_memory(tensor), self._from_outside)
+
+
+def _weights_of(model: nn.Module) -> dict[int, str]:
+    """Names the parameters and the running statistics, by their IDs."""
+    norms = ((name, each) for name, each in model.named_modules() if is_measured(each))
+    statistics = (pair for name, norm in norms for pair in norm.named_buffers(name))
+    return {id(each): name for name, each in (*model.named_parameters(), *statistics)}
 
 
 def autocast_now() -> torch.dtype | None:

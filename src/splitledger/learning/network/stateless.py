@@ -6,7 +6,6 @@ The model is run here as it was written: it scores, trains on some batches, and 
 """
 
 import contextlib
-import copy
 from collections.abc import Callable
 
 import torch
@@ -42,8 +41,7 @@ def kept_by_forward(build: Callable[[], SplitNetwork], scans: Tensor) -> str | N
         return result.detach()
 
     others = scans**3  # not a multiple, which a model that scales each scan would undo
-    forward, model = fresh()
-    spare = copy.deepcopy((forward, dict(model.named_parameters())))
+    (forward, model), spare = fresh(), fresh()
     scored = logits(spare[0].eval())
     # It may keep something of the first batch that it sees, and of no later one.
     other, its_model = fresh()
@@ -66,7 +64,7 @@ def kept_by_forward(build: Callable[[], SplitNetwork], scans: Tensor) -> str | N
     if not is_harmless:
         return "something that the model keeps"
     # A bound that the first weights lie within, such as a largest norm, acts only later in a run.
-    forward, weights = spare[0].train(), spare[1]
+    forward, weights = spare[0].train(), dict(spare[1].named_parameters())
     for far in (_FAR, -_FAR):
         for weight in weights.values():
             if weight.requires_grad:

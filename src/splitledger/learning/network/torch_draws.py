@@ -4,6 +4,7 @@ Dropout and `nn.init` draw from one generator that the whole process shares. Und
 each random operation of this thread is handed a generator of its own instead.
 """
 
+import collections
 import contextlib
 import functools
 import threading
@@ -108,6 +109,31 @@ def rewinds_so_far() -> int:
 def draws_of(arithmetic: int) -> type[KeyedDraws]:
     """Returns the context for a job's steps. Release 0.3.0 ignored a rewinding."""
     return AsTheDefault if arithmetic > SECOND.arithmetic else KeyedDraws
+
+
+class DrawsInAnyLayout(KeyedDraws):  # type: ignore[no-untyped-call]
+    """Gives the parts the draws of the whole model.
+
+    Dropout fills its mask in the order of memory, which a tensor loses as it crosses a cut. And the
+    parts leave out what only an ignored output needs, so each kind of draw is counted by itself.
+    """
+
+    def __init__(self, key: str) -> None:
+        super().__init__(key)
+        self._key, self._counts = key, collections.Counter[str]()
+
+    def __torch_dispatch__(
+        self, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: Any = None
+    ) -> Any:
+        is_draw = torch.Tag.nondeterministic_seeded in func.tags
+        if is_draw:
+            given = [each.shape if isinstance(each, torch.Tensor) else each for each in args]
+            self._counts[kind := f"{func} {given}"] += 1
+            self.rekey(self._key, kind, self._counts[kind])
+        if not (is_draw and args and isinstance(args[0], torch.Tensor)):
+            return super().__torch_dispatch__(func, types, args, kwargs)
+        drawn = super().__torch_dispatch__(func, types, (args[0].contiguous(), *args[1:]), kwargs)
+        return args[0].copy_(drawn) if func._schema.is_mutable else drawn
 
 
 class NoDraws(KeyedDraws):  # type: ignore[no-untyped-call]

@@ -1,0 +1,148 @@
+"""Gives the parts the modes that the whole model has, in training and in `eval`.
+
+A pass runs a copy of one part. But a hook may ask the model, or the layer that was copied, whether
+it is training, and a model's own `train` or `eval` may change its layers' settings. So whatever
+`model.eval()` switches is noted, and is switched in the copy and in the model while a pass scores.
+
+Training begins with `model.train()`, except in the layers that the user has frozen in `eval`.
+"""
+
+import contextlib
+import copy
+import functools
+import weakref
+from collections.abc import Collection, Iterable, Iterator
+from typing import Any, NamedTuple
+
+from torch import nn
+from torch.nn.modules.batchnorm import _NormBase
+
+from splitledger.config.versions import FOURTH
+from splitledger.learning.tensors import tensors_of
+
+Settings = dict[str, object]  # of one module, by the names of its attributes
+
+_UNSET = object()
+
+
+class Following(NamedTuple):
+    """What the parts take from the model around them. Until release 0.5.0 they took neither."""
+
+    weights: bool  # those that a layer uses and does not hold
+    modes: bool
+
+
+EVERYTHING = Following(weights=True, modes=True)
+
+
+def following_in(arithmetic: int) -> Following:
+    is_new = arithmetic > FOURTH.arithmetic
+    return Following(weights=is_new, modes=is_new)
+
+
+def keep_frozen_in_eval(model: nn.Module) -> None:
+    """Lets `train` pass over the layers that were left in `eval` on purpose.
+
+    A library may hand out a whole model in `eval`, which the user then means to train. So the mode
+    counts only for a norm layer that is frozen, and for a norm layer or a frozen module whose owner
+    is training.
+    """
+    for owner in model.modules():
+        for layer in (each for each in owner.children() if not each.training):
+            if is_measured(layer):
+                is_kept = owner.training or _is_frozen(layer if layer.affine else owner)
+            else:
+                is_kept = owner.training and _is_frozen(layer)
+                is_kept &= not any(each.training for each in layer.modules())
+            if is_kept:
+                vars(layer)["train"] = functools.partial(_stay_in_eval, layer)
+
+
+def _stay_in_eval(layer: nn.Module, mode: bool = True) -> nn.Module:
+    if mode:  # so that it forgets whatever it has made of earlier weights
+        type(layer).train(layer, True)
+    return type(layer).train(layer, False)
+
+
+def _is_frozen(module: nn.Module) -> bool:
+    return not any(each.requires_grad for each in module.parameters())
+
+
+def is_measured(layer: nn.Module) -> bool:
+    """Returns whether it is a norm layer with running statistics."""
+    return isinstance(layer, _NormBase) and layer.track_running_stats
+
+
+def settings_in_eval(model: nn.Module, opened: Collection[str]) -> dict[str, Settings]:
+    """Returns the numbers and words that the `opened` modules change in `eval`, by module.
+
+    A setting is left out if it may say that weights were merged or cached, as it would be switched
+    without them. A closed layer's own `train` runs in every pass that scores, so it needs none.
+    """
+    layers = dict(model.named_modules())
+    if not any(_has_own_modes(layers[name]) for name in {"", *opened}):
+        return {}
+    twin = copy.deepcopy(model)
+    for weight in twin.parameters():  # an adapter of zeros would be merged without a trace
+        weight.detach().add_(0.01)
+    before = {name: each.detach().clone() for name, each in tensors_of(twin).items()}
+    twin.eval()
+    after = tensors_of(twin)
+    made = [name for name, each in after.items() if not before.get(name, each + 1).equal(each)]
+    found: dict[str, Settings] = {}
+    for name, layer in twin.named_modules():
+        is_its_own = name not in {"", *opened} and _has_own_modes(layer)
+        has_made = any(each.startswith(f"{name}.".lstrip(".")) for each in made)
+        if name in layers and not (is_its_own or has_made):
+            found[name] = {
+                key: value
+                for key, value in vars(layer).items()
+                if _is_a_setting(value) and vars(layers[name]).get(key, _UNSET) != value
+            }
+    return found
+
+
+def _has_own_modes(module: nn.Module) -> bool:
+    return (type(module).train, type(module).eval) != (nn.Module.train, nn.Module.eval)
+
+
+def _is_a_setting(value: object) -> bool:
+    if isinstance(value, tuple | list):
+        return all(map(_is_a_setting, value))
+    return isinstance(value, int | float | str | None)
+
+
+class Switches:
+    """Some modules, each with its settings in `eval`. It keeps none of them alive.
+
+    Its copy also has the copies that the same `deepcopy` has made of them until then.
+    """
+
+    def __init__(self, modules: Iterable[tuple[nn.Module, Settings]] = ()) -> None:
+        self._modules = [(weakref.ref(module), settings) for module, settings in modules]
+
+    def __deepcopy__(self, made: dict[int, Any]) -> "Switches":
+        own = self._alive()
+        return Switches([*own, *((made[id(m)], each) for m, each in own if id(m) in made)])
+
+    @contextlib.contextmanager
+    def thrown(self) -> Iterator[None]:
+        """Meanwhile no other thread may run or copy the modules: see `isolation.alone`."""
+        changes = [
+            (vars(module), key, vars(module).get(key, _UNSET), value)
+            for module, settings in self._alive()
+            for key, value in settings.items()
+        ]
+        for attributes, key, _, value in changes:
+            attributes[key] = value
+        try:
+            yield
+        finally:
+            for attributes, key, before, _ in changes:
+                attributes[key] = before
+                if before is _UNSET:
+                    del attributes[key]
+
+    def _alive(self) -> list[tuple[nn.Module, Settings]]:
+        modules = ((module(), settings) for module, settings in self._modules)
+        return [(module, settings) for module, settings in modules if module is not None]
