@@ -23,9 +23,10 @@ from typing import Any
 import torch
 from torch import Tensor
 
+from splitledger.config.versions import FOURTH
 from splitledger.learning import norms
 from splitledger.learning.chains import attention, layers
-from splitledger.learning.shortcuts import safe_for_onednn
+from splitledger.learning.shortcuts import fails_in_bfloat16, safe_for_onednn
 
 
 class _Thread(threading.local):
@@ -89,6 +90,11 @@ def _convolution_backward(pytorchs: Any, keys: Any, *given: Any) -> Any:
     layer = covered(inputs, weight, None, *settings)
     if layer and are_for_chains(gradient) and gradient.shape == layer.output_shape:
         return layers.gradients(layer, gradient, inputs, weight, wanted)
+    is_new = norms.arithmetic_now() > FOURTH.arithmetic
+    if is_new and fails_in_bfloat16(gradient, inputs, weight, settings[2], settings[3]):
+        wide = (each.float() for each in (gradient, inputs, weight))
+        found = _convolution_backward(pytorchs, keys, *wide, *given[3:])
+        return tuple(None if each is None else each.bfloat16() for each in found)
     tensors = safe_for_onednn(gradient, inputs, weight, stride=settings[0])
     return pytorchs.call_boxed(keys, *tensors, *given[3:])
 

@@ -21,6 +21,7 @@ torch_draws.py   makes dropout and initial weights a pure function of a key
 check.py         tries a user's network for what would spoil a run
 agreement.py     shows that the parts, as they are run, compute what a fresh model does
 check_as_run.py  looks for what no single step would show
+check_bfloat16.py compares each kernel of a trunk in bfloat16 with float32's
 left_out.py      names what a whole model, or its file of weights, has in vain
 check_task.py    tries its task, its augmentation and its schedule likewise
 joined.py        makes one module of the three, and loads an exported one

@@ -20,7 +20,7 @@ from torch.utils._pytree import tree_leaves
 from splitledger.config.idle_keys import refuse_idle_training
 from splitledger.config.job import Job
 from splitledger.config.network import STAND_IN, NetworkChoice, left_wide
-from splitledger.config.versions import SECOND
+from splitledger.config.versions import FOURTH, SECOND
 from splitledger.learning import draws, optimisers
 from splitledger.learning.network.agreement import agreement_checks, require_agreement
 from splitledger.learning.network.building import (
@@ -33,6 +33,7 @@ from splitledger.learning.network.building import (
     network_of,
 )
 from splitledger.learning.network.check_as_run import checks_as_run
+from splitledger.learning.network.check_bfloat16 import check_bfloat16
 from splitledger.learning.network.check_task import check_outputs, check_task
 from splitledger.learning.network.left_out import check_left_out
 from splitledger.learning.network.own_files import files_read, how_to_list
@@ -113,6 +114,13 @@ def checks_of(job: Job, findings: int | None = None, node: str = "") -> list[Che
     checks += agreement_checks(network, fewest, job.batch_size)
     if not job.has_common_bottom:
         checks.append(lambda: require_no_shared_draw(network, secret_bottom()))
+    if (
+        node == TRUNK
+        and job.numerics.trunk == "bfloat16"
+        and network.arithmetic > FOURTH.arithmetic
+    ):
+        sizes = sorted({fewest, job.batch_size})
+        checks += [functools.partial(check_bfloat16, network, studies) for studies in sizes]
     if node != TRUNK:  # a server should start quickly, and every hospital will try this
         checks.append(functools.partial(_check_every_size, network, fewest, job.batch_size))
         if job.network.cut_after:
