@@ -1,12 +1,51 @@
 """Measures a part's running statistics, as the mean of what its passes over some batches found."""
 
 import torch
+from torch import Tensor
 
+from splitledger.learning import draws
 from splitledger.learning.adding import KEPT
 from splitledger.learning.network.parts import Part
+from splitledger.learning.network.torch_draws import LateKey
 from splitledger.learning.tensors import Tensors, require_finite
 
 _STUDIES = f"{KEPT}studies"  # on how many each statistic has been measured
+REDRAWS = 32  # a block that runs in a quarter of the passes is in all but 1 of 10,000 such series
+
+
+def add_passes(
+    means: Tensors, part: Part, weights: Tensors, inputs: Tensor, key: LateKey, redraws: int
+) -> None:
+    """Measures one batch. While a trained layer is left out, it goes again with other draws.
+
+    Stochastic depth skips a block at random, but that block runs whenever the model scores.
+    """
+    asked: list[draws.Key] = []
+
+    def late_key() -> draws.Key:
+        asked.append(key() if callable(key) else key)
+        return asked[-1]
+
+    for again in range(1 + redraws):
+        with torch.no_grad():
+            found = part.train(weights, inputs, late_key, *[again] * bool(again)).statistics
+        add_batch(means, part, weights, found, len(inputs))
+        if not (asked and redraws and unmeasured(means, part, weights)):
+            return
+
+
+def unmeasured(means: Tensors, part: Part, weights: Tensors) -> list[str]:
+    """Names the layers that training has used, but that no pass behind the `means` has run."""
+
+    def was_idle(layer: str) -> bool:
+        own = [name for name in part.trained if name.rpartition(".")[0] == layer]
+        return bool(own) and all(weights[name].equal(part.initial[name]) for name in own)
+
+    counts = dict(zip(sorted(part.momenta), means[_STUDIES].tolist(), strict=True))
+    if not (blank := {name for name, studies in counts.items() if not studies}):
+        return []
+    layers = {name.rpartition(".")[0] for name in blank - part.frozen_statistics()}
+    return sorted(layer for layer in layers if not was_idle(layer))
 
 
 def add_batch(means: Tensors, part: Part, weights: Tensors, found: Tensors, studies: int) -> None:

@@ -34,12 +34,12 @@ from collections.abc import Callable, Sequence
 import torch
 
 from splitledger.config.job import Job
-from splitledger.config.versions import FIRST, SECOND
+from splitledger.config.versions import FIRST, FOURTH, SECOND
 from splitledger.errors import BadInputError
 from splitledger.learning import hyperparameters, optimisers, owners, pooling
 from splitledger.learning.adding import HALTED, KEPT, add_up, is_halted, pack_narrowly, served_of
 from splitledger.learning.layout import Allocate, header_of, pack, private_memory, views
-from splitledger.learning.measuring import add_batch
+from splitledger.learning.measuring import REDRAWS, add_passes
 from splitledger.learning.network.building import network_of
 from splitledger.learning.network.one_model import FIXED, TAUGHT
 from splitledger.learning.tensors import (
@@ -152,9 +152,9 @@ class Trunk:
     def measure(self, served: Buffer, activations: Buffer, so_far: bytes) -> bytes:
         network, received = self._network, self._network.wire.unpack(activations)
         weights, means = self._weights(served), decode(so_far) if so_far else {}
-        with self._precision(), torch.no_grad():
-            own = network.trunk.train(weights, received, key_of(network, received)).statistics
-        add_batch(means, network.trunk, weights, own, len(received))
+        redraws = REDRAWS if network.arithmetic > FOURTH.arithmetic and not so_far else 0
+        with self._precision():
+            add_passes(means, network.trunk, weights, received, key_of(network, received), redraws)
         return encode(means)
 
     @users_code()
