@@ -19,6 +19,7 @@ from splitledger.learning.network.check_as_run import checks_as_run
 from splitledger.learning.network.modes import keep_frozen_in_eval
 from splitledger.learning.tensors import decode, encode, tensors_of
 from splitledger.results import export
+from splitledger.results.as_written import for_results
 from tests.learning.one_site import OneSite, job_of
 
 SCANS = np.random.default_rng(0).normal(size=(8, 1, 8, 8))
@@ -271,3 +272,32 @@ def test_a_convolutions_sizes_may_be_numbers_or_lists():
         return [encode(decode(each)) for each in OneSite(job, SCANS, LABELS).step()]
 
     assert gradients(1) == gradients([1, 1]) == gradients(0)
+
+
+@pytest.mark.parametrize(
+    ("habit", "place", "one_model"),
+    [
+        ("asks by a method", "trunk", False),
+        ("asks by a closure", "bottom", True),
+        ("has its own eval", "trunk", False),
+    ],
+)
+def test_a_stored_jobs_results_follow_eval_and_its_nodes_do_not(habit, place, one_model):
+    stored = job_with(habit, place, one_model=one_model).with_versions(FOURTH)
+    job, servers_agree = for_results(stored)
+    assert servers_agree == (place == "bottom")
+
+    def error(job):
+        own = OneSite(job, SCANS, LABELS)
+        wanted = plain_twin(own).eval()(torch.tensor(own.scans))
+        network = network_of(job)
+        values, weights = torch.tensor(own.scans), decode(own.state) | decode(own.served)
+        for part in network.parts:
+            values = part.infer(weights, values)
+        return values.dist(wanted)
+
+    assert error(job) < 1e-5 < 0.01 < error(stored)
+
+
+def test_any_other_stored_job_is_scored_as_it_was():
+    assert for_results(job := job_with("none").with_versions(FOURTH)) == (job, True)

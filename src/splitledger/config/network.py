@@ -87,6 +87,10 @@ class NetworkChoice(Section, frozen=True, kw_only=True):
                     raise ValueError(f"`{key}` has {name}. Give a path within the code's folder.")
 
 
+class ScoredAsWritten(NetworkChoice, frozen=True, kw_only=True):
+    """A stored job's choice, for its results alone: see `results/as_written.py`."""
+
+
 def left_wide(choice: NetworkChoice) -> NetworkChoice:
     """Returns the choice of the network as its user wrote it, without projections at its cuts."""
     return replace(choice, cut_kib=None)

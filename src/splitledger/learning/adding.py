@@ -23,6 +23,7 @@ from splitledger.learning.layout import (
     split,
     views,
 )
+from splitledger.learning.numerics import with_denormals
 from splitledger.protocol.models import Buffer
 
 KEPT = "optimiser."  # begins the name of all in a state that is not a weight
@@ -73,6 +74,7 @@ def pack_narrowly(gradient: Arrays, allocate: Allocate) -> memoryview:
     return table
 
 
+@with_denormals()  # as a server adds where no user's code has run
 def add_up(
     total: Buffer | None,
     gradients: Sequence[tuple[float, Buffer]],

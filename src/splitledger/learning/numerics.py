@@ -9,8 +9,10 @@ The libraries read their settings once. So a process has one profile for life, a
 another is computed in other processes: see `trunk/forks.py`.
 """
 
+import contextlib
 import os
 import sys
+from collections.abc import Iterator
 
 from splitledger.config.numerics import Kernels
 from splitledger.system.allocator import keep_freed_memory
@@ -63,6 +65,44 @@ def keep_threads() -> None:
     import torch
 
     vars(torch)["set_num_threads"] = lambda threads: None
+
+
+def keep_denormals() -> None:
+    """Undoes `torch.set_flush_denormal` in this thread, and makes it do nothing from now on.
+
+    It would change the last bits only in the processes and threads that have run the call.
+    """
+    import torch
+
+    vars(torch)["set_flush_denormal"] = _ignored
+    torch._C.set_flush_denormal(False)
+
+
+def _ignored(mode: bool) -> bool:
+    return False  # as on a processor that cannot flush them
+
+
+def after_users_code() -> None:
+    """Keeps denormal numbers, if this process does, although a library has just been loaded."""
+    import torch
+
+    if vars(torch)["set_flush_denormal"] is _ignored:
+        keep_denormals()
+
+
+@contextlib.contextmanager
+def with_denormals() -> Iterator[None]:
+    """Meanwhile this thread computes as one that has never run a user's code."""
+    if sys.float_info.min / 2:
+        yield
+        return
+    import torch
+
+    torch._C.set_flush_denormal(False)
+    try:
+        yield
+    finally:
+        torch._C.set_flush_denormal(True)
 
 
 def share_passes(threads: int) -> None:

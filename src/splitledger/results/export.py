@@ -33,6 +33,7 @@ from splitledger.learning.network.definition import SplitNetwork
 from splitledger.learning.network.joined import (
     EXPORTED_OFFSETS,
     GIVES_LOGITS,
+    HOOKS,
     IN_TURN,
     NARROWING,
     OFFSETS,
@@ -94,6 +95,7 @@ def as_weights(model: OwnModel, trunk_part: bytes, as_logits: bool = False) -> b
     recipe = {"build": choice.build, "options": choice.options, "seed": model.job.seed}
     if any(model.network.narrowing):
         recipe |= {NARROWING: model.network.narrowing, "cut_after": choice.cut_after}
+        recipe[HOOKS] = model.network.following.weights
     if in_turn:
         recipe[IN_TURN] = in_turn
         logging.getLogger(__name__).warning(

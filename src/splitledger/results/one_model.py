@@ -27,6 +27,7 @@ from splitledger.learning.tensors import decode_unaligned, encode
 from splitledger.protocol.entries import TRUNK
 from splitledger.protocol.models import Inputs
 from splitledger.results.about import Reading
+from splitledger.results.as_written import for_results
 from splitledger.results.model import OwnModel, require_usable, warn_of_hidden_gaps
 from splitledger.results.places import has_several_nodes, snapshot_at_servers
 from splitledger.results.trunks import Chosen, choose_in
@@ -98,6 +99,7 @@ def one_model(
         findings = medmnist.findings(job.data.npz_findings)
     else:
         findings = findings_of(job, job.hospitals[0])
+    job = for_results(job, len(findings))[0]
     network = network_of(job, len(findings))
     takes_grey = _any_of([each.takes_grey if each else None for each in inputs])
     record = untrained.of_one_model(decode_unaligned(trunk_part)[TAUGHT], network, takes_grey)

@@ -27,7 +27,7 @@ from splitledger.learning import draws
 from splitledger.learning.chains.sequences import BottomRun
 from splitledger.learning.losses import Loss
 from splitledger.learning.network.building import BuiltNetwork, as_received, blamed, fault
-from splitledger.learning.network.cutting import CutError, Logits
+from splitledger.learning.network.cutting import CutError, Logits, enter_eval
 from splitledger.learning.network.joined import as_one_module
 from splitledger.learning.network.modes import is_measured
 from splitledger.learning.network.parts import Part, place_of
@@ -112,8 +112,8 @@ class _Model:
             n: each for n, each in weights if each.requires_grad and n not in fixed
         }
         if not training:  # only now, as a layer may then merge its weights
-            for each in [self.whole] if built.model is not None else self._layers:
-                each.eval()
+            for each in self._layers:
+                enter_eval(each)
 
     def __call__(self, scans: Tensor) -> Tensor:
         for norm, first in zip(self._norms, self._statistics, strict=False):

@@ -23,7 +23,7 @@ from splitledger.config.job import Job
 from splitledger.config.network import STAND_IN, CutFormat, NetworkChoice, left_wide
 from splitledger.config.versions import FIRST, FOURTH, SECOND, THIRD
 from splitledger.errors import BadInputError, is_passing
-from splitledger.learning import draws
+from splitledger.learning import draws, numerics
 from splitledger.learning.chains.layers import kernel
 from splitledger.learning.chains.routing import reroute_layers
 from splitledger.learning.losses import Loss
@@ -124,7 +124,7 @@ def _in_three(
     with blamed(
         choice, "the model cannot take `input_shape`", "Change `input_shape` or the model."
     ):
-        shape, following = tuple(network.input_shape), following_in(setting.arithmetic)
+        shape, following = tuple(network.input_shape), following_in(choice, setting.arithmetic)
         bottom, trunk, head = cut(network.model, shape, choice.cut_after, following)
     if choice.weights:
         load_weights(network.model, [bottom, trunk], folder_of(choice) / choice.weights)
@@ -150,6 +150,8 @@ def as_returned(
 ) -> SplitNetwork:
     reroute_products()
     reroute_layers()
+    if is_new := setting.arithmetic > FOURTH.arithmetic:  # a stored job may have flushed them
+        numerics.keep_denormals()
     fix = "Fix the function, or `network.options`."
     for name in choice.files:
         file_digest(choice, name)  # first, so that another file is not taken for faulty code
@@ -157,6 +159,8 @@ def as_returned(
         function = load_function(choice)
         with chance or KeyedDraws("initial weights", *setting.key):
             network = function(setting, **choice.options)
+    if is_new:
+        numerics.keep_denormals()  # as loading a library may set the flag too
     if not isinstance(network, SplitNetwork):
         wanted = "`SplitNetwork(model=..., input_shape=...)`"
         raise fault(choice, f"it returns a {type(network).__name__}. Return {wanted}.")
@@ -208,6 +212,7 @@ class BuiltNetwork:
             kernel()  # which refuses an installation that lacks it
         self.arithmetic, self.uses_chains = arithmetic, uses_chains
         self.choice, self.seed, self.setting = choice, seed, Setting(findings, (seed,), arithmetic)
+        self.following = following_in(choice, arithmetic)
         self.of_a_view = LOGITS  # as release 0.3.0 assumed, and as variables require
         if choice.views > 1 and not choice.variables and arithmetic > SECOND.arithmetic:
             one = replace(left_wide(choice), views=1)
@@ -220,7 +225,10 @@ class BuiltNetwork:
         self.task, self.optimisers = network.task, network.optimisers
         self.augment, self.schedule = network.augment, network.schedule
         self._part = functools.partial(
-            Part, arithmetic=arithmetic, is_users=choice.build != STAND_IN
+            Part,
+            arithmetic=arithmetic,
+            is_users=choice.build != STAND_IN,
+            follows_modes=self.following.modes,
         )
         self.bottom = self._part("bottom", network.parts["bottom"], is_fixed=choice.one_model)
         self.trunk = self._part("trunk", network.parts["trunk"])
@@ -477,7 +485,9 @@ def network_of(job: Job, findings: int | None = None) -> BuiltNetwork:
     findings = findings or len(job.data.findings)
     choice = msgspec.msgpack.encode(job.network)
     assumed = _findings_of_one_model(job, findings) if job.network.one_model else _MADE_UP_FINDINGS
-    network = _built(choice, job.seed, findings or assumed, job.versions.arithmetic)
+    network = _built(
+        type(job.network), choice, job.seed, findings or assumed, job.versions.arithmetic
+    )
     if not findings and not (isinstance(network.task, Findings) and len(network.input_shape) == 3):
         raise fault(
             job.network,
@@ -508,8 +518,10 @@ def _findings_of_one_model(job: Job, in_the_studies: int) -> int:
 
 
 @functools.lru_cache(maxsize=4)
-def _built(choice: bytes, seed: int, findings: int, arithmetic: int) -> BuiltNetwork:
-    decoded = msgspec.msgpack.decode(choice, type=NetworkChoice)
+def _built(
+    kind: type[NetworkChoice], choice: bytes, seed: int, findings: int, arithmetic: int
+) -> BuiltNetwork:
+    decoded = msgspec.msgpack.decode(choice, type=kind)
     return BuiltNetwork(decoded, seed, findings, arithmetic)
 
 

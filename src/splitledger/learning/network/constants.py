@@ -7,6 +7,7 @@ All that a build draws comes from one stream, so an edit that draws more or less
 """
 
 import contextlib
+import functools
 import logging
 from collections.abc import Callable
 from pathlib import Path
@@ -118,7 +119,8 @@ def _draws_anew(job: Job, earlier: Job) -> bool:
 
 def _has_another_range(job: Job, earlier: Job) -> bool:
     now = network_of(job).task
-    then = _if_edited(job, earlier, lambda n: as_defined(earlier.network, Setting(n)).task) or now
+    setting = functools.partial(Setting, arithmetic=job.versions.arithmetic)
+    then = _if_edited(job, earlier, lambda n: as_defined(earlier.network, setting(n)).task) or now
     if not (isinstance(now, Regression) and isinstance(then, Regression)):
         return isinstance(now, Regression) or isinstance(then, Regression)
     pairs = [(np.ravel(now.ranges[end]), np.ravel(then.ranges[end])) for end in now.ranges]

@@ -13,6 +13,7 @@ weight that a layer's hook uses, such as an adapter's, joins that layer's part.
 import collections
 import contextlib
 import difflib
+import itertools
 import math
 import operator
 import threading
@@ -211,6 +212,21 @@ class InParts(nn.Module):
     def forward(self, scans: Tensor) -> Any:
         activations, *skips = tensors_in(self.bottom(scans))
         return self.head(self.trunk(activations), *skips)
+
+
+def enter_eval(module: nn.Module) -> None:
+    """Calls `eval`, also that of a user's model or part inside, which `train` would pass over."""
+
+    def outermost(each: nn.Module) -> Iterator[nn.Module]:
+        if not type(each).__module__.startswith("splitledger."):
+            yield each
+        elif not isinstance(each, Piece):
+            yield from itertools.chain(*map(outermost, each.children()))
+
+    module.eval()
+    for own in outermost(module):
+        if own is not module and type(own).eval is not nn.Module.eval:
+            own.eval()
 
 
 def cut(

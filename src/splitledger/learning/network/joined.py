@@ -26,7 +26,7 @@ OFFSETS = "offsets"  # the tensor with one number for each output, which is adde
 EXPORTED_OFFSETS = "splitledger.offsets"  # its name among a model's own tensors
 TASK = "task"  # the name of the last layer, which turns logits into predictions
 GIVES_LOGITS, IN_TURN = "gives_logits", "group_norms_in_turn"  # keys of `about.json`
-NARROWING = "narrowing"  # likewise
+NARROWING, HOOKS = "narrowing", "has_weights_of_hooks"  # likewise
 
 
 def load_model(path: str | os.PathLike[str], build: str | Callable[..., SplitNetwork]) -> nn.Module:
@@ -101,11 +101,13 @@ def restored(
 
 def _narrowed_as_in(about: Mapping[str, Any], network: SplitNetwork) -> SplitNetwork:
     from splitledger.learning.network.cutting import cut
+    from splitledger.learning.network.modes import Following
     from splitledger.learning.network.projections import Plan, narrowed
 
     if network.model is not None:
         start_in_training(network)
-        bottom, trunk, head = cut(network.model, tuple(network.input_shape), about["cut_after"])
+        shape, following = tuple(network.input_shape), Following(about.get(HOOKS, False), True)
+        bottom, trunk, head = cut(network.model, shape, about["cut_after"], following)
         network = dataclasses.replace(network, bottom=bottom, trunk=trunk, head=head)
     return narrowed(network, msgspec.convert(about[NARROWING], Plan))
 
@@ -141,12 +143,15 @@ def joined(
     """From scans to predictions, with the weights that it has now, and with any `offsets`."""
     from torch import nn
 
+    from splitledger.learning.network.cutting import enter_eval
     from splitledger.learning.network.old_sums import AddingInTurn
     from splitledger.learning.offsets import Shifting
     from splitledger.learning.outputs import AsLogits
     from splitledger.learning.tasks.task import Predicting
 
     in_order = layers_of(network)
+    for layer in in_order.values():
+        enter_eval(layer)
     if in_turn:
         in_order = OrderedDict(as_trained=AddingInTurn(nn.Sequential(in_order), in_turn))
     if outputs.kind != "logits":

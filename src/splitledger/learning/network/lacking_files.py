@@ -64,7 +64,8 @@ def require_what_it_builds_from(job: Job) -> Job:
 
     Otherwise a network that cannot be built here could not be built by any node.
     """
-    as_defined(job.network, Setting(len(job.data.findings) or SYNTHETIC_FINDINGS, (job.seed,)))
+    findings = len(job.data.findings) or SYNTHETIC_FINDINGS
+    as_defined(job.network, Setting(findings, (job.seed,), job.versions.arithmetic))
     try:
         network_of(job)
     except BadInputError as error:

@@ -17,6 +17,7 @@ from typing import Any, NamedTuple
 from torch import nn
 from torch.nn.modules.batchnorm import _NormBase
 
+from splitledger.config.network import NetworkChoice, ScoredAsWritten
 from splitledger.config.versions import FOURTH
 from splitledger.learning.tensors import tensors_of
 
@@ -35,9 +36,9 @@ class Following(NamedTuple):
 EVERYTHING = Following(weights=True, modes=True)
 
 
-def following_in(arithmetic: int) -> Following:
+def following_in(choice: NetworkChoice, arithmetic: int) -> Following:
     is_new = arithmetic > FOURTH.arithmetic
-    return Following(weights=is_new, modes=is_new)
+    return Following(weights=is_new, modes=is_new or isinstance(choice, ScoredAsWritten))
 
 
 def keep_frozen_in_eval(model: nn.Module) -> None:

@@ -41,10 +41,10 @@ from splitledger.learning.chains import sequences
 from splitledger.learning.chains.routing import using_chains
 from splitledger.learning.chains.sequences import BottomRun
 from splitledger.learning.chains.tiles import FirstLayer
-from splitledger.learning.network.cutting import Piece, keeping_autocast
+from splitledger.learning.network.cutting import Piece, enter_eval, keeping_autocast
 from splitledger.learning.network.definition import PartName
 from splitledger.learning.network.isolation import alone
-from splitledger.learning.network.modes import Switches, following_in
+from splitledger.learning.network.modes import Switches
 from splitledger.learning.network.projections import Narrowed
 from splitledger.learning.network.torch_draws import LateKey, NoDraws, draws_of
 from splitledger.learning.network.views import ViewsBottom
@@ -69,6 +69,7 @@ class Part:
         arithmetic: int = FIRST.arithmetic,
         is_fixed: bool = False,
         is_users: bool = True,
+        follows_modes: bool = True,
     ) -> None:
         """A part that `is_fixed` runs in `eval` mode even in a step."""
         self.name, self._is_fixed, self.is_users = name, is_fixed, is_users
@@ -106,7 +107,7 @@ class Part:
         self._hollow = module
         reaches_round = any(isinstance(e, Piece) and e.reaches_round for e in module.modules())
         self._reached = weights if reaches_round else {}  # which every copy shares with the model
-        self._follows_modes = is_users and following_in(arithmetic).modes
+        self._follows_modes = is_users and follows_modes
         layers = module.modules() if self._follows_modes and not self._is_all_plain else ()
         self._in_eval = Switches((each, {"training": False}) for each in layers)
         places = (
@@ -347,7 +348,7 @@ class _EnteringEval(nn.Module):
     ) -> None:
         super().__init__()
         self.module, self._caching, self.training = module, caching, training
-        self._enter = module.eval if calls_eval else functools.partial(module.train, False)
+        self._calls_eval = calls_eval
 
     def forward(self, *given: Tensor) -> object:
         for layer in self._caching:  # only now that it has weights
@@ -356,8 +357,10 @@ class _EnteringEval(nn.Module):
             layer.train(False)
             for each, mode in modes.items():
                 each.training = mode
-        if not self.training:
-            self._enter()
+        if not self.training and self._calls_eval:
+            enter_eval(self.module)
+        elif not self.training:
+            self.module.train(False)
         return self.module(*given)
 
 

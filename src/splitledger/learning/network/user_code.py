@@ -89,9 +89,13 @@ def imported(module: str, folder: str | None) -> ModuleType:
         vars(sqlite3)["connect"] = _connect_for_any_thread
     _add_to_path(folder)
     spec, package = _spec_in(folder, module), module.partition(".")[0]
-    if spec is None:
-        return importlib.import_module(module)
+    try:
+        return importlib.import_module(module) if spec is None else _from(spec, module, package)
+    finally:
+        numerics.after_users_code()
 
+
+def _from(spec: ModuleSpec, module: str, package: str) -> ModuleType:
     taken_out = functools.partial(_taken_out, {package})
     others = taken_out()
     try:
