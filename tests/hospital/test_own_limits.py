@@ -1,8 +1,11 @@
 """A hospital's `[limits]`: what its hours mean, and what an edit of its node file does."""
 
+import asyncio
 import datetime
+import functools
 import logging
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -12,6 +15,7 @@ from splitledger.config.node import load_node
 from splitledger.config.own_limits import OwnLimits
 from splitledger.config.own_settings import begin_noting
 from splitledger.errors import BadInputError
+from splitledger.jobs import site
 
 NODE = """name = "hospital-0"
 run = "0123abcd"
@@ -126,3 +130,27 @@ def test_someone_elses_file_cannot_lift_the_limits(tmp_path: Path, monkeypatch) 
     assert own.now().mbit_s == 20
     with pytest.raises(BadInputError, match=r"changes `limits\.mbit_s`"):
         load_node(path)
+
+
+def test_serve_evaluates_only_within_the_hours(monkeypatch) -> None:
+    """The hours end while the first evaluation runs, which is then begun again."""
+    is_on, ran = iter([False, False, True, True, False, False, True]), []
+    limits = mock.Mock()
+
+    def back_at_s(_: float) -> int | None:
+        limits.is_on = next(is_on, True)
+        return None if limits.is_on else 1
+
+    async def evaluate(*_, **__):
+        ran.append(limits.is_on)
+        await asyncio.sleep(0 if len(ran) > 1 else 3600)
+        return mock.Mock(status=0)
+
+    limits.back_at_s = back_at_s
+    patched = {"own_limits": lambda *_: lambda: limits, "run_command": evaluate, "LOOK_S": 0.001}
+    patched |= dict.fromkeys(["policy_of", "folder_of", "keeping"], mock.Mock())
+    for name, value in patched.items():
+        monkeypatch.setattr(site, name, value)
+    own = mock.MagicMock(_job=lambda _: mock.Mock(is_over=False))
+    own._until_hours = functools.partial(site.Site._until_hours, own)
+    assert asyncio.run(site.Site._share_evaluation(own, mock.Mock())) and ran == [True, True]

@@ -97,7 +97,8 @@ def test_a_rebuild_may_read_them_until_the_job_has_kept_a_checkpoint(tmp_path: P
     assert len(now.own.held_out) == len(first.own.held_out) - 1
     now.replace_pending(Batches(24, 24), lambda: KEPT)
     assert rows_read(model) != before and len([*tmp_path.glob("cache/*/*")]) == cached - 1
-    assert drops.replaced_in(site.credentials) == drops.Replaced(frozenset([0]), KEPT)
+    taken = drops.Replaced(frozenset([0]), KEPT, drops.patients_in(site.credentials))
+    assert drops.replaced_in(site.credentials) == taken
 
 
 def test_a_patient_whom_no_saved_step_has_read_costs_no_replay(tmp_path: Path) -> None:

@@ -102,8 +102,9 @@ def test_a_hospital_outlasts_its_pacs_and_drops_a_patient(tmp_path: Path, orthan
 
         orthanc.kill()
         assert files_with(kit.cache(NAME), theirs.StudyInstanceUID.encode())
-        said = splitledger("drop", kit.root, theirs.PatientID, "--wait-s", 200).stdout
-        assert "1 of their studies to train on" in said
+        done = splitledger("drop", kit.root, theirs.PatientID, "--wait-s", 200, status=1)
+        assert "1 of their studies to train on" in done.stdout and "may now" not in done.stdout
+        assert "may be incomplete" in done.stderr and "does not answer" in done.stderr
         assert not files_with(kit.root, theirs.StudyInstanceUID.encode())
         assert len([*kit.cache(NAME).glob("*/*")]) == 2 * 31  # a note and a scan for each other
         splitledger("resume", kits.root)

@@ -257,21 +257,28 @@ def drop(
         raise BadInputError(f"{listed} is not text in UTF-8. Save it with one ID a line.") from None
     ids = [*(patients or ()), *filter(str.strip, lines)]
     done = dropping.drop(config := hospital_in(kit, hospital), ids, anyway, wait_s)
-    print("No job trains on these patients or scores them any more.")
+    which = "the studies that were found" if done.doubt else "these patients"
+    print(f"No job trains on {which} or scores them any more.")
     for name, (training, others) in done.studies.items():
         print(f"Job {name} had {training:,} of their studies to train on, and {others:,} held out.")
     print("The cache no longer has their scans.")
     for name in done.idle:
         print(
-            f"Job {name} is unfinished and not running. If it is to go on, keep their files until "
-            "it has started, and then run this command again."
+            f"Keep their files for now, as job {name} may need them to rebuild its model. Start "
+            "this hospital, and then run this command again."
+        )
+    if done.doubt:
+        raise FatalError(
+            "This drop may be incomplete, as other studies may have been given these patients' "
+            f"IDs. {done.doubt} Keep their files, and run this command again once that is mended."
         )
     if done.lacking:
         raise FatalError(f"Keep their files for now. No job goes on without {done.lacking}.")
     if done.awaited:
         raise FatalError(
             f"Keep their files for now. Job {done.awaited[0]} has yet to store a checkpoint, for "
-            "which it needs the trunk servers and any mirror. Run this command again."
+            "which it needs its studies, the trunk servers and any mirror. The hospital's log says "
+            "what it lacks. Run this command again. A job that is removed needs no checkpoint."
         )
     if not done.idle:
         print("You may now delete their files and rows, also those in the folders `evaluation`.")

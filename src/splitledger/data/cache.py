@@ -42,8 +42,15 @@ class Known(NamedTuple):
 
 
 class Cache:
-    def __init__(self, folder: str | None) -> None:
-        """Without a folder, it lasts as long as this process."""
+    def __init__(
+        self, folder: str | None, require_wanted: Callable[[], None] = lambda: None
+    ) -> None:
+        """Without a folder, it lasts as long as this process.
+
+        `require_wanted` is called after each write, which is undone if that raises. So a drop that
+        has already cleared the cache is noticed here, and any later one finds the file.
+        """
+        self._require_wanted = require_wanted
         if folder is None:
             folder = tempfile.mkdtemp(prefix="splitledger-scans-")
             atexit.register(shutil.rmtree, folder, ignore_errors=True)
@@ -87,7 +94,8 @@ class Cache:
             try:
                 with os.fdopen(descriptor, "wb") as file:
                     file.write(_header(stamp, known) + content)
-                Path(draft).replace(path)
+                with contextlib.suppress(FileNotFoundError):  # `delete` takes drafts too
+                    Path(draft).replace(path)
             finally:
                 Path(draft).unlink(missing_ok=True)  # or a full disk would gain a file each try
         except OSError as error:
@@ -95,6 +103,11 @@ class Cache:
                 f"{self._folder}: {error.strerror}. Set `scans.cache` to a folder that this user "
                 f"can write to, with {len(content) // 1024} KiB free for each study."
             ) from None
+        try:
+            self._require_wanted()
+        except BaseException:
+            path.unlink(missing_ok=True)
+            raise
 
     def delete(self, is_unwanted: Callable[[Known], bool]) -> None:
         """Deletes such scans, whatever their names and shapes."""

@@ -1,8 +1,9 @@
 """The patients whom a hospital has dropped, and how far each of its jobs has taken that in.
 
-Each `splitledger drop` writes one *list* of keyed IDs, which holds for all jobs. A list is named
-after its content and never changes. So copies are merged by copying the missing files, and no
-backup that is unpacked over a kit takes a drop back.
+Each `splitledger drop` writes one *list*, which holds for all jobs. It has keyed IDs, and the
+digests of the files that were those patients', since an ID may be corrected or merged at any time.
+A list is named after its content and never changes. So copies are merged by copying the missing
+files, and no backup that is unpacked over a kit takes a drop back.
 
 A job then *replaces* the places of those patients' studies: see `stand_ins.py`. Saved steps that
 have read them can never be computed again. So the job's `Replaced` keeps the hospital's checkpoint
@@ -15,6 +16,8 @@ its lists notes that it is *lacking* some.
 """
 
 import contextlib
+import fnmatch
+import os
 import time
 from collections.abc import Iterable
 from pathlib import Path
@@ -23,8 +26,8 @@ import msgspec
 
 from splitledger.config.folder import enrolment_of
 from splitledger.data import manifest, tallies
-from splitledger.data.manifest import Fixed
-from splitledger.errors import BadInputError
+from splitledger.data.manifest import Fixed, Scan
+from splitledger.errors import BadInputError, NewDropError
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.steps import digest
 from splitledger.storage.files import files_in, make_folder
@@ -36,6 +39,7 @@ _LOGGED = "dropped-by-the-log"  # beside that folder, and for all jobs
 class _List(msgspec.Struct, frozen=True, order=True):
     given_ns: int  # which only puts the lists in order, also those that a mirror gives back
     patients: list[bytes]
+    scans: list[Scan] = []
 
 
 class Kept(msgspec.Struct, frozen=True):
@@ -45,13 +49,19 @@ class Kept(msgspec.Struct, frozen=True):
     rewinds: int  # how often the job had been rewound. After another, the log must confirm these.
     checkpoint: bytes
     snapshots: list[tuple[int, bytes]]  # the checkpoint at each
-    parts: dict[int, bytes] = {}  # by snapshot, where that checkpoint was damaged
+    parts: list[tuple[int, bytes]] = []  # by snapshot, where that checkpoint was damaged
     pauses: list[bytes] = []  # the checkpoints with steps that ended in a pause, after its snapshot
 
 
 class Replaced(msgspec.Struct, frozen=True):
     places: frozenset[int] = frozenset()  # which only ever grow
     kept: Kept | None = None  # unless no saved step had read any of them
+    patients: frozenset[bytes] = frozenset()  # all who had been dropped when it last took a drop in
+
+    @property
+    def age(self) -> tuple[int, int, int]:
+        """Is greater for each later record of one job."""
+        return len(self.places), self.kept.rewinds if self.kept else 0, len(self.patients)
 
 
 def lists_in(credentials: Path) -> list[Path]:
@@ -62,23 +72,46 @@ def name_of(content: bytes) -> str:
     return f"dropped-{digest(content).hex()}"
 
 
+def _read_in_order(paths: Iterable[Path]) -> list[_List]:
+    return sorted(filter(None, (manifest.read_record(path, _List) for path in paths)))
+
+
 def in_order(credentials: Path) -> list[list[bytes]]:
     """Returns each list's patients, in the order in which they were given."""
-    lists = (manifest.read_record(path, _List) for path in lists_in(credentials))
-    return [each.patients for each in sorted(filter(None, lists))]
+    return [each.patients for each in _read_in_order(lists_in(credentials))]
 
 
 def patients_in(credentials: Path) -> frozenset[bytes]:
-    return frozenset[bytes]().union(*in_order(credentials))
+    return known_in(credentials).patients
 
 
-def add(credentials: Path, patients: Iterable[bytes]) -> None:
+def known_in(credentials: Path) -> Fixed:
+    """Returns the hospital's drops, as they apply to studies that no job has fixed."""
+    lists = _read_in_order(paths := lists_in(credentials))
+    return Fixed(
+        patients=frozenset(patient for each in lists for patient in each.patients),
+        scans=frozenset(scan for each in lists for scan in each.scans),
+        folder=enrolment_of(credentials) / FOLDER,
+        lists=frozenset(path.name for path in paths),
+    )
+
+
+def require_no_other(fixed: Fixed) -> None:
+    """Raises `NewDropError` if there has been a drop since `fixed` was read."""
+    # This comes after every scan that is cached, so it makes no `Path` for each list.
+    names = os.listdir(fixed.folder) if fixed.folder and fixed.folder.exists() else ()  # noqa: PTH208
+    if fnmatch.filter({*names} - fixed.lists, LISTS):
+        raise NewDropError("This hospital has just dropped patients. Run this command again.")
+
+
+def add(credentials: Path, patients: Iterable[bytes], scans: Iterable[Scan] = ()) -> None:
     given_ns = time.time_ns()
     for path in lists_in(credentials):  # the clock may have been set back
         with contextlib.suppress(BadInputError):  # a damaged list may yet be mended from its copies
             if earlier := manifest.read_record(path, _List):
                 given_ns = max(given_ns, earlier.given_ns + 1)
-    folder, listed = make_folder(enrolment_of(credentials) / FOLDER), _List(given_ns, [*patients])
+    folder = make_folder(enrolment_of(credentials) / FOLDER)
+    listed = _List(given_ns, [*patients], sorted(scans))
     manifest.write_record(folder / name_of(manifest.encoded(listed)), listed)
 
 
@@ -104,10 +137,16 @@ def replaced_in(credentials: Path) -> Replaced:
     return manifest.read_record(credentials / REPLACED, Replaced) or Replaced()
 
 
-def replace(credentials: Path, places: frozenset[int], kept: Kept | None) -> None:
-    """Without `kept`, the earlier checkpoint stays."""
-    if not places <= (earlier := replaced_in(credentials)).places:
-        now = Replaced(earlier.places | places, kept or earlier.kept)
+def replace(
+    credentials: Path,
+    places: frozenset[int],
+    kept: Kept | None,
+    patients: frozenset[bytes] = frozenset(),
+) -> None:
+    """Adds to the job's record. Without `kept`, the earlier checkpoint stays."""
+    earlier = replaced_in(credentials)
+    now = Replaced(earlier.places | places, kept or earlier.kept, earlier.patients | patients)
+    if now.age > earlier.age:
         manifest.write_record(credentials / REPLACED, now)
 
 
@@ -118,9 +157,9 @@ def fixed_in(credentials: Path) -> Fixed:
         listed = manifest.read(credentials)
     if places and not listed:
         raise manifest.lost(credentials / manifest.NAME)
-    return Fixed(listed, patients_in(credentials), places)
+    return known_in(credentials)._replace(manifest=listed, replaced=places)
 
 
 def pending_in(fixed: Fixed) -> frozenset[int]:
-    places = fixed.manifest.places_of(fixed.patients) if fixed.manifest else frozenset()
+    places = fixed.manifest.places_of(fixed.marks()) if fixed.manifest else frozenset()
     return places - fixed.replaced

@@ -82,7 +82,7 @@ class Fingerprint:
     ) -> None:
         self._path, self.own = path, own
         self._kept = _read(path)
-        self._manifest = fixed.manifest
+        self._manifest, self._fixed = fixed.manifest, fixed
         self._order = self._first_order()
         self._places_in = shuffling(self._order).places_in
         self._stand_ins = StandIns(secret, len(own.by_place), fixed.replaced, self._order)
@@ -154,12 +154,18 @@ class Fingerprint:
             self._manifest, self.is_listed = listed, True
 
     def pending_of(self, patients: frozenset[bytes]) -> frozenset[int]:
-        """Returns those of the pending places that a drop of only these patients would have."""
-        if not (patients and self.pending and self._manifest):
+        """Returns those of the pending places that a drop of only these patients would have.
+
+        If the job has taken that drop in, any pending studies were found to be theirs only later.
+        """
+        if not (self.pending and self._manifest):
+            return frozenset()
+        if patients <= drops.replaced_in(self._path.parent).patients:
             return frozenset()
         if patients >= self.own.selection.patients:
             return self.pending
-        then, now = self._manifest.places_of(patients), self.manifest().places_of(patients)
+        marks = self._fixed.marks(patients)
+        then, now = self._manifest.places_of(marks), self.manifest().places_of(marks)
         return self.pending & (then | now)  # as an ID may have been corrected
 
     def replace_pending(
@@ -167,13 +173,15 @@ class Fingerprint:
     ) -> None:
         """`saved` must have every batch that can ever be saved with the studies that go."""
         places = self.pending if only is None else only
-        is_read = any(self._reads(batch, places) for batch in _every(saved))
-        drops.replace(self._path.parent, places, kept() if is_read else None)
+        is_read = bool(places) and any(self._reads(batch, places) for batch in _every(saved))
+        patients = self._fixed.patients if only is None else frozenset()
+        drops.replace(self._path.parent, places, kept() if is_read else None, patients)
         self._stand_ins.replaced |= places
         self.pending -= places
         if not self.pending:
             self.own.delete_dropped_copies()
-        self._now = self._kept = forget_names(self._path, self._stand_ins.replaced) or self._now
+        if places:
+            self._now = self._kept = forget_names(self._path, self._stand_ins.replaced) or self._now
 
     def stand_in_for_pending(self) -> None:
         self._stand_ins.replaced |= self.pending

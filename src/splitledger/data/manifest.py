@@ -23,6 +23,8 @@ T = TypeVar("T")
 NAME = "studies.manifest"
 _DIGEST_BYTES = 16
 
+Scan = tuple[bytes, bytes]  # a patient's keyed ID, and the digest of a file of theirs
+
 
 class Entry(msgspec.Struct, frozen=True, array_like=True):
     """One study."""
@@ -33,8 +35,9 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
     picture: bytes = b""  # with the next, as the fingerprint had them, if it is trained on
     labels: bytes = b""
 
-    def is_of(self, patients: Set[bytes]) -> bool:
-        return not patients.isdisjoint(self.patients)
+    def is_of(self, marks: Set[bytes]) -> bool:
+        """Returns whether it has one of these IDs or files."""
+        return not (marks.isdisjoint(self.patients) and marks.isdisjoint(self.files))
 
 
 class Manifest(msgspec.Struct, frozen=True):
@@ -45,9 +48,9 @@ class Manifest(msgspec.Struct, frozen=True):
     balance: dict[str, tuple[int, int]] = {}  # the times that `repeats.balance_of` gave at first
     order: list[int] = []  # `Studies.order`, as it was at first
 
-    def places_of(self, patients: Set[bytes]) -> frozenset[int]:
-        entries = enumerate(self.training if patients else ())
-        return frozenset(place for place, entry in entries if entry.is_of(patients))
+    def places_of(self, marks: Set[bytes]) -> frozenset[int]:
+        entries = enumerate(self.training if marks else ())
+        return frozenset(place for place, entry in entries if entry.is_of(marks))
 
 
 class Fixed(NamedTuple):
@@ -59,6 +62,14 @@ class Fixed(NamedTuple):
     # The studies that are dropped but not yet replaced are listed, as saved steps may need them.
     keeps_pending: bool = False
     goes_by_sides: bool = False  # for want of a manifest, which releases before 0.5.0 did not keep
+    scans: frozenset[Scan] = frozenset()  # that were found to be theirs, whatever IDs those have
+    folder: Path | None = None  # of the lists that name them
+    lists: frozenset[str] = frozenset()  # which it had
+
+    def marks(self, only: Set[bytes] | None = None) -> frozenset[bytes]:
+        """Returns the IDs and the files of the dropped patients, or of `only` some."""
+        patients = self.patients if only is None else frozenset(only)
+        return patients.union(file for patient, file in self.scans if patient in patients)
 
 
 def read(credentials: Path) -> Manifest | None:

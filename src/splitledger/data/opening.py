@@ -16,7 +16,7 @@ from splitledger.config.versions import SECOND
 from splitledger.data import drops, medmnist, sides, synthetic
 from splitledger.data.manifest import Fixed, Manifest
 from splitledger.data.sides import Past, Sides
-from splitledger.errors import BadInputError, is_passing
+from splitledger.errors import BadInputError, NewDropError, is_passing
 from splitledger.learning.studies import Studies
 from splitledger.protocol.accounts import MOST_TIMES_PLANNED, recount_problem
 from splitledger.system.collector import few_full_collections
@@ -181,7 +181,7 @@ def _unless_unusable() -> Iterator[None]:
     try:
         yield
     except BadInputError as error:
-        if is_passing(error):
+        if is_passing(error) or isinstance(error, NewDropError):
             raise
 
 

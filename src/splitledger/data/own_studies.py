@@ -18,7 +18,16 @@ from msgspec.structs import replace
 from splitledger.config.job import Job
 from splitledger.config.scans import Scans, line_for
 from splitledger.config.versions import FOURTH
-from splitledger.data import answers, channels, common_window, patients, repeats, sources, split
+from splitledger.data import (
+    answers,
+    channels,
+    common_window,
+    drops,
+    patients,
+    repeats,
+    sources,
+    split,
+)
 from splitledger.data.cache import Cache, Known
 from splitledger.data.decoders import attempt, from_decoders, raise_if_passing, why
 from splitledger.data.manifest import Entry, Manifest
@@ -65,9 +74,11 @@ class OwnStudies:
     ) -> None:
         wanted = wanted.of(job)
         self._job, self._hospital, self._wanted = job, hospital, wanted
-        self._cache = Cache(scans.cache)
         own, inherited, secret, fixed = past = past or Past()
+        self._cache = Cache(scans.cache, functools.partial(drops.require_no_other, fixed))
         self.selection = selection = Selection(past, wanted.arithmetic)
+        if fixed.manifest and len(selection.gone) == len(fixed.manifest.training):
+            raise BadInputError("All the patients that this job trains on have been dropped.")
         is_first = wanted.arithmetic >= 3 and own == Sides()
         if is_first and scans.dataset:
             require_repeatable(scans, hospital, wanted)
@@ -176,7 +187,7 @@ class OwnStudies:
         left_out = {
             study.name: listing.rows.get(study.name, ())
             for study in (listing.studies if selection.patients else ())
-            if selection.leaves_out(selection.patients_of(study, self.known), study.split)
+            if selection.leaves_out(selection.marks_of_study(study, self.known), study.split)
         }
         self._listed = [study for study in listing.studies if study.name not in left_out]
         if not problems and wanted.arithmetic >= 2 and wanted.shape[0] == channels.COLOURS:
@@ -387,8 +398,7 @@ class OwnStudies:
                 yield f"{study.name}: {found}"
             else:
                 scan, self.known[study.name] = found
-                marks = self.selection.marks_in(found[1]) if self.selection.patients else ()
-                if not self.selection.leaves_out(marks, study.split):
+                if not self.selection.is_dropped(study, self.known):  # a rebuild decodes it again
                     self._cache.write(self._key(study), stamp, scan, self.known[study.name])
             if time.monotonic() - said_s > _SAY_EVERY_S:
                 said_s = time.monotonic()

@@ -6,6 +6,7 @@ searches again, so that a new job sees what has been deleted or merged. No origi
 """
 
 import contextlib
+import functools
 import logging
 import re
 import time
@@ -19,7 +20,7 @@ import msgspec
 
 from splitledger.config.scans import Scans
 from splitledger.config.versions import NEWEST
-from splitledger.data import cells, patients
+from splitledger.data import cells, drops, patients
 from splitledger.data.cache import Cache
 from splitledger.data.pacs_images import (
     ACCESSION,
@@ -76,7 +77,8 @@ class Pacs:
             raise sheet.lacks(" or ".join(f"`{each}`" for each in reversed(_KEYWORDS)), fix)
         self._keyword = _BY_HEADING[cells.bare(self.column)]
         self._selection, self._may_note, self._may_ask = selection, may_note, may_ask
-        self._cache = Cache(scans.cache) if scans.cache else None
+        require_wanted = functools.partial(drops.require_no_other, selection.fixed)
+        self._cache = Cache(scans.cache, require_wanted) if scans.cache else None
         self._images: dict[str, list[Image]] = {"": []}  # to a PACS, an empty cell means any
 
     @property

@@ -5,7 +5,7 @@ other row is *late*, and is taken out before anything is read from it, so a mist
 harm. A late row counts after all if it has the very file of a study that is missing: that study has
 been renamed. The items of a `Dataset` have no names, and are known by their pictures and patients.
 
-A dropped patient's studies are known by the manifest, or else by the IDs that they have now.
+A dropped patient's studies are known by their IDs and files, in the manifest or as they are now.
 """
 
 import collections
@@ -37,22 +37,27 @@ def mark_of_digest(secret: bytes, patient: bytes) -> bytes:
     return keyed(secret, ("patient", patient))[1]
 
 
+def mark_of_row(secret: bytes, file: str) -> bytes:
+    return keyed(secret, Sides.name_mark(restored(file)))[1]
+
+
 class Selection:
     def __init__(self, past: Past, arithmetic: int) -> None:
         fixed, self._secret, self._arithmetic = past.fixed, past.secret, arithmetic
         self._manifest, self.patients = fixed.manifest, fixed.patients
+        self.fixed, self._marks = fixed, fixed.marks()
         assert past.secret or not fixed.patients, "dropped patients are known only by the secret"
         self._sides = past.own.keyed(past.secret) if fixed.goes_by_sides else None
         self.reads_the_test = False
         self.pending = drops.pending_in(fixed)
         # The places whose studies are not listed.
         self.gone = fixed.replaced if fixed.keeps_pending else fixed.replaced | self.pending
-        self._mark = functools.cache(self._mark_of)
+        self._mark = functools.cache(functools.partial(mark_of_row, past.secret))
         self._listed: list[Entry] = []
         self._dropped_rows: set[bytes] = set()
         if listed := self._manifest:
             training = ((each, place in self.gone) for place, each in enumerate(listed.training))
-            others = ((each, each.is_of(self.patients)) for each in listed.others)
+            others = ((each, each.is_of(self._marks)) for each in listed.others)
             # A study that is trained on for each of its rows has several places.
             for entry, is_dropped in dict([*training, *others]).items():
                 if is_dropped:
@@ -143,9 +148,9 @@ class Selection:
         return self._sides.is_held_out([mark, as_tested(mark)]) is not None
 
     def leaves_out(self, marks: Iterable[bytes], split: Split | None) -> bool:
-        """Returns whether a study with these IDs is not even listed, as it has no place to keep."""
+        """Returns whether a study with these marks is not even listed, as it has no place."""
         has_no_place = not self._manifest or split == "test"
-        return has_no_place and not self.patients.isdisjoint(marks)
+        return has_no_place and not self._marks.isdisjoint(marks)
 
     def marks_of(self, ids: Iterable[str]) -> tuple[bytes, ...]:
         return tuple(filter(None, (mark_of_patient(self._secret, each) for each in ids)))
@@ -160,11 +165,13 @@ class Selection:
         in_headers = (mark for scan in scans for mark in self.marks_in(scan))
         return tuple(dict.fromkeys([*self.marks_of([study.patient, study.in_path]), *in_headers]))
 
+    def marks_of_study(self, study: Study, known: Mapping[str, "Known"]) -> tuple[bytes, ...]:
+        """Returns all by which a drop can name it: its patient's IDs, and its files."""
+        files = (known[view.name].file for view in study.views if view.name in known)
+        return *self.patients_of(study, known), *filter(None, files)
+
     def is_dropped(self, study: Study, known: Mapping[str, "Known"]) -> bool:
-        return bool(self.patients) and not self.patients.isdisjoint(self.patients_of(study, known))
+        return bool(self._marks) and not self._marks.isdisjoint(self.marks_of_study(study, known))
 
     def marks_of_rows(self, files: Iterable[str]) -> tuple[bytes, ...]:
         return tuple(map(self._mark, files))
-
-    def _mark_of(self, file: str) -> bytes:
-        return keyed(self._secret, Sides.name_mark(restored(file)))[1]

@@ -36,7 +36,7 @@ class Sides(msgspec.Struct, frozen=True):
     held_out: frozenset[Mark] = frozenset()
     npz: bytes = b""  # the digest of all the studies in the job's `data.npz`
     scored: bytes = b""  # and of the hospital's own held-out pictures, with their labels
-    judged: bytes = b""  # what `scored` was when it first shared a score towards the best epoch
+    judged: bytes = b""  # what `scored` was when it first shared a score or an evaluation
     # The `scans.window` that its files were read with: empty for none, and None if it read no file.
     window: tuple[float, ...] | Literal["stretch", "own"] | None = None
 
@@ -130,6 +130,24 @@ def note(credentials: Path, sides: Sides) -> None:
         except OSError as error:
             fix = "Give this user permission to write there."
             raise BadInputError(f"{path}: {error.strerror}. {fix}") from None
+
+
+def judge(credentials: Path, scored: bytes) -> bool:
+    """Notes on which studies a figure is about to be shared. Returns False if one was on others."""
+    if (own := read(own_path(credentials))) and not own.judged:
+        note(credentials, replace(own, judged=scored))
+    return not own or own.judged in (b"", scored)
+
+
+def judged_in(credentials: Path, has_shared: bool) -> bytes:
+    """Returns the digest of the held-out studies on which the hospital has shared a figure.
+
+    If it `has_shared` one that the record does not tell of, the record is from a backup or from an
+    earlier release. The studies that it last joined with then stand for those.
+    """
+    if has_shared:
+        judge(credentials, past_in(credentials).own.scored)
+    return past_in(credentials).own.judged
 
 
 def read(path: Path) -> Sides | None:

@@ -12,6 +12,7 @@ of its own studies, whether in its place or as a stand-in.
 import itertools
 from dataclasses import dataclass
 
+from splitledger.errors import DroppedError
 from splitledger.learning import draws
 from splitledger.learning.studies import Indices
 
@@ -27,6 +28,8 @@ class StandIns:
         """Returns what the batch reads, whose `places` these were before any drop."""
         if not (replaced := self.replaced) or replaced.isdisjoint(given := places.tolist()):
             return places
+        if len(replaced) >= self._count:
+            raise DroppedError("All the patients that this job trains on have been dropped.")
         read, taken = places.copy(), set(given) - replaced
         for row in (row for row, place in enumerate(given) if place in replaced):
             if len(taken) + len(replaced) >= self._count:  # so the batch must repeat a study

@@ -114,7 +114,7 @@ class JobRecordFiles:
                 write_private(path, both)
         elif name == drops.REPLACED and (own_record := await self.read(name)):
             ours, theirs = (manifest.decoded(path, e, drops.Replaced) for e in (own_record, data))
-            if theirs.places > ours.places:  # as the credentials are from an older backup
+            if theirs.places >= ours.places and theirs.age > ours.age:  # ours is from a backup
                 write_private(path, data)
         elif await self.lacks(name) and await self.read(name) != data:
             write_private(path, data)

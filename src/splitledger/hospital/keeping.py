@@ -17,9 +17,10 @@ from msgspec.structs import replace
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import MIRROR_EVERY_S, RETRY_AT_ONCE_S, SCRUB_S
-from splitledger.errors import FatalError, StartAgainError
+from splitledger.errors import FatalError, LostPartError, StartAgainError
 from splitledger.hospital import dropping, rewinds
 from splitledger.hospital.aftermath import ask_the_log, mend_history
+from splitledger.hospital.gate import has_declined
 from splitledger.hospital.job_records import SCORES, JobRecordFiles, key_records
 from splitledger.hospital.metrics import mend_scores
 from splitledger.hospital.mirror import Mirror
@@ -61,8 +62,7 @@ async def records_of(
             await records.write(whole)
         if is_new and (count := rewinds.noted(config)):
             await records.write([(REWINDS, count, b"rewound")])
-        if kept := dropping.rows_to_restore(config, records):
-            await records.write(kept)
+        await dropping.restore(config, records)
         try:
             yield records
         except Exception as error:
@@ -120,6 +120,11 @@ async def keep_unfinished(config: NodeConfig, asks: bool = False) -> None:
     if asks:
         await _take_settlements_in(config, await ask_the_log(config))
         await mend_with_mirror(config)  # as `serve` takes the folder, as it is now, for sound
+        if dropping.is_due(Path(config.credentials)) and not has_declined(config):
+            raise LostPartError(
+                "This hospital has dropped patients, and must catch up with this job's log to keep "
+                "a checkpoint."
+            )
 
 
 async def _take_settlements_in(config: NodeConfig, filed: Iterable[Part]) -> None:

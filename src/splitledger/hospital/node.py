@@ -319,7 +319,8 @@ class Hospital:
 
     async def _go_on_from_what_is_kept(self) -> None:
         if kept := self._ports.unconfirmed:
-            await go_on_from_what_is_kept(kept, self.state, self._ports.records, self._home)
+            disk = self._ports.records, self._ports.settlements
+            await go_on_from_what_is_kept(kept, self.state, *disk, self._home)
 
     async def _train(self) -> None:
         await self._go_on_from_what_is_kept()
@@ -592,7 +593,7 @@ class Hospital:
                 break
             if isinstance(item.fact, Joined):
                 await self._drop_as_before(item.fact)
-            if state.paused and isinstance(item.fact, Joined | Paused):
+            if state.paused and isinstance(item.fact, Joined | Marked | Paused):
                 await self._keep_end_of_pause()
             await self._act_on(item)
             state.heard += 1

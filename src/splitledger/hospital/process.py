@@ -1,10 +1,9 @@
 """What `splitledger hospital` runs: a hospital on real sockets, disks and studies."""
 
-import functools
 import logging
 import random
 import stat
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
@@ -16,7 +15,7 @@ from splitledger.config.limits import Limits
 from splitledger.config.node import NodeConfig
 from splitledger.config.own_limits import own_limits
 from splitledger.config.policy import Policy, why_unprotected
-from splitledger.data import sides, tallies
+from splitledger.data import sides
 from splitledger.data.opening import (
     as_trained,
     counted,
@@ -152,10 +151,6 @@ async def _take_part(
     give_back_freed_memory()  # the checks have taken many times the trunk's size
     own = fingerprint.own if fingerprint else None
     divided = sides_of(job, config.name, own, credentials.folder)
-    judged = sides.past_in(credentials.folder).own.judged
-    is_corrected = judged not in (b"", divided.scored)
-    if is_corrected and gate.policy.share_scores:
-        log.warning(_CORRECTED)  # the log keeps the first score of each epoch
     total = gate.policy.max_total_label_epsilon
 
     def require_consent(saved: Batches) -> None:
@@ -182,14 +177,12 @@ async def _take_part(
 
     def note_sides() -> None:
         if job.data.is_real:
+            judged = sides.past_in(credentials.folder).own.judged
             sides.note(credentials.folder, msgspec.structs.replace(divided, judged=judged))
 
     def note_judged() -> bytes:
-        nonlocal judged
-        if not judged and (kept := sides.read(sides.own_path(credentials.folder))):
-            sides.note(credentials.folder, msgspec.structs.replace(kept, judged=divided.scored))
-        judged = divided.scored
-        return judged
+        sides.judge(credentials.folder, divided.scored)
+        return divided.scored
 
     servers = dict(config.servers)
 
@@ -201,6 +194,10 @@ async def _take_part(
         await gate.read_again(waits)
         await dropping.until_none_is_lacking(config, gate, waits)
         began_with = gate.policy
+        has_shared = any(table == "scores" for table, _ in records.listed())
+        is_corrected = sides.judged_in(credentials.folder, has_shared) not in (b"", divided.scored)
+        if is_corrected and began_with.share_scores:
+            log.warning(_CORRECTED)  # the log keeps the first score of each epoch
         shares = began_with.share_scores and not is_corrected
         policy = msgspec.structs.replace(began_with, share_scores=shares)
 
@@ -219,25 +216,15 @@ async def _take_part(
         # New at each start: a thread in which oneDNN once lacked memory never makes a kernel again.
         passes = ThreadWorkers(config.threads, "passes", niceness)
         updates = ThreadWorkers(1, "updates")
-        is_dropping = bool(fingerprint and fingerprint.pending)
+        taking = dropping.Taking(config, records, fingerprint, gate) if fingerprint else None
+        is_dropping = bool(taking and taking.is_due)
         later = passes.unawaited() if in_flight == job.in_flight_of(config.name) else None
         model.reading.later = None if is_dropping else later  # or it could hold a dropped study
 
-        def take_drop(saved: Batches, only: frozenset[int] | None = None) -> None:
-            assert fingerprint
-            if fingerprint.pending:
-                fingerprint.replace_pending(saved, lambda: dropping.kept_of(config, records), only)
-            if not fingerprint.pending:
-                model.reading.later = later
-            elif fingerprint.pending & fingerprint.own.selection.gone:  # it reads all or none
-                raise NewDropError("This hospital must read its studies again, after a drop.")
-
-        def drop_at(tally: bytes) -> Callable[[Batches], None] | None:
-            assert fingerprint
-            places = fingerprint.pending_of(dropping.dropped_by(credentials.folder, gate, tally))
-            # Otherwise `accept_studies` must come first.
-            is_due = places and fingerprint.is_listed
-            return functools.partial(take_drop, only=places) if is_due else None
+        def take_drop(saved: Batches) -> None:
+            assert taking
+            taking.take_all(saved)
+            model.reading.later = later
 
         with (
             links_of(config, credentials, servers) as network,
@@ -262,12 +249,12 @@ async def _take_part(
             ports = replace(ports, take_drop=take_drop if is_dropping else None)
             if job.data.is_real:
                 ports = replace(ports, knows_its_studies=knows_its_studies)
-            if fingerprint:
+            if fingerprint and taking:
                 ports = replace(ports, require_unchanged=fingerprint.require_unchanged)
                 ports = replace(ports, note_judged=note_judged, stamp_of=fingerprint.stamp_of)
                 ports = replace(ports, inputs_of=fingerprint.inputs_of)
-                tally = tallies.tally_of(fingerprint.own.selection.patients)
-                ports = replace(ports, tally=tally, drop_at=drop_at)
+                ports = replace(ports, tally=taking.tally, drop_at=taking.at)
+                ports = replace(ports, unconfirmed=taking.unconfirmed)
             accepted = gate.as_accepted(job)
             hospital = Hospital(
                 config.name, config.run, accepted, terms, model, secret, voucher, ports, policy
@@ -307,7 +294,7 @@ async def _take_part(
             await race(*work)
             if fingerprint and fingerprint.changes and not only_rebuilds:
                 fingerprint.accept(saved)  # one that has finished does not join again
-            if fingerprint and fingerprint.pending and not only_rebuilds:
+            if taking and taking.is_due and not only_rebuilds:
                 take_drop(saved)  # likewise
             if not sides.read(sides.own_path(credentials.folder)):
                 note_sides()  # it was lost, and one that has finished does not join again

@@ -36,8 +36,12 @@ ASIDE = "rewound"
 
 
 def noted(config: NodeConfig) -> int:
+    return noted_in(Path(config.credentials))
+
+
+def noted_in(credentials: Path) -> int:
     """Returns how often the job was rewound, as the hospital's credentials know."""
-    return int(read_line(Path(config.credentials, REWINDS)) or 0)
+    return int(read_line(credentials / REWINDS) or 0)
 
 
 def note(config: NodeConfig, rewinds: int) -> None:
@@ -62,7 +66,7 @@ def set_lost_time_aside(config: NodeConfig, in_mirror: Sequence[str]) -> None:
     if not rewinds:
         return
     with exclusive(state):
-        is_old = _has_missed(state, rewinds)
+        is_old = has_missed(state, rewinds)
         if noted(config) < rewinds:
             set_job_records_aside(config)
             note(config, rewinds)
@@ -96,7 +100,8 @@ def _first_line(history: Path) -> bytes:
     return b""
 
 
-def _has_missed(state: Path, rewinds: int) -> bool:
+def has_missed(state: Path, rewinds: int) -> bool:
+    """Returns whether the folder has a checkpoint from before the last of so many rewinds."""
     with contextlib.suppress(DamagedError), contextlib.closing(RecordReader(state)) as records:
         marks = [key for table, key in records.listed() if table == REWINDS]
         if records.read("checkpoint", 0) and max(marks, default=0) < rewinds:

@@ -29,7 +29,7 @@ from splitledger.hospital.store import (
 from splitledger.protocol.disk_needs import prunes_to_fit
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import Follow
-from splitledger.protocol.ports import Records, Row
+from splitledger.protocol.ports import Parts, Records, Row
 
 log = logging.getLogger(__name__)
 
@@ -90,14 +90,16 @@ def rows_from(kept: Kept, start: HospitalState, records: Records) -> list[Row]:
 
 
 async def go_on_from_what_is_kept(
-    kept: Kept, state: HospitalState, records: Records, home: HomeServer
+    kept: Kept, state: HospitalState, records: Records, settlements: Parts, home: HomeServer
 ) -> None:
     """For after a `rewind`. Returns only if the log confirms none of it that is beyond `state`."""
     last = checkpoint_in(kept.checkpoint)
     earlier = [checkpoint_in(each) for each in (*dict(kept.snapshots).values(), *kept.pauses)]
-    if start := await _confirmed([last, *earlier], state.heard, home):
-        # A checkpoint may be from before its last snapshot was settled. The log checks these.
-        start.settlements = {n: each for n, each in last.settlements.items() if n in start.parts}
+    start = await _confirmed([last, *earlier], state.heard, home)
+    for snapshot in last.settlements.keys() & (start or state).unfiled:
+        if not await settlements.read(snapshot):  # it is used only if the log has its digest
+            await settlements.write(snapshot, last.settlements[snapshot])
+    if start:
         await records.write(rows_from(kept, start, records))
         raise StartAgainError(f"it goes on from its checkpoint after {start.applied:,} steps")
 

@@ -2,42 +2,40 @@
 
 The drop holds once its list is written, as the gate then lets nothing more of a study leave any
 process that read its studies before. The rest of the command is about whether the patients' files
-may be deleted: each job that has trained on them must first keep a checkpoint (`data/drops.py`). A
-running job's process does that. For a finished job, this command does.
+may be deleted. That is so only once every job has a checkpoint from which it can be rebuilt without
+them (`data/drops.py`). Only the log knows what such a checkpoint must have, so a job's own process
+keeps it. This command does so only for a job that is finished, or that can never be rebuilt.
 """
 
 import asyncio
 import contextlib
 import logging
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Sequence, Set
 from dataclasses import dataclass
 from pathlib import Path
 
-import msgspec
-
-from splitledger.audit.disks import read_records
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig, load_node
-from splitledger.config.scans import Scans
 from splitledger.config.timing import FAILING_APART_S, LOOK_S
-from splitledger.data import drops, manifest, patients, sources
-from splitledger.data.cache import Cache, Known
+from splitledger.data import drops, manifest, patients
 from splitledger.data.fingerprint import forget_names
-from splitledger.data.manifest import Manifest
+from splitledger.data.manifest import Fixed, Manifest
 from splitledger.data.opening import remade_manifest
-from splitledger.data.selection import mark_of_digest, mark_of_patient
-from splitledger.data.study import Study
-from splitledger.data.wanted import Wanted
-from splitledger.errors import BadInputError, SourceError, UnansweredError, is_passing
-from splitledger.hospital import dropping
-from splitledger.hospital.gate import kit_of
-from splitledger.hospital.state import HospitalState
+from splitledger.data.patient_search import find_scans
+from splitledger.data.selection import mark_of_patient
+from splitledger.errors import BadInputError
+from splitledger.hospital import dropping, rewinds
+from splitledger.hospital.gate import has_declined, kit_of
+from splitledger.hospital.starts import checkpoint_in
 from splitledger.identity.credentials import Credentials
+from splitledger.jobs import keeping
+from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.learning.network.approval import require_approved
-from splitledger.learning.tasks.findings import Findings
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.queue import FIRST
 from splitledger.storage.files import files_in, is_in_use
+from splitledger.storage.queue_log import has_a_queue
+from splitledger.storage.records import records_to_check
 from splitledger.system.concurrency import now_s
 
 log = logging.getLogger(__name__)
@@ -59,16 +57,17 @@ class _Job:
         return Path(self.config.credentials)
 
     @property
-    def pending(self) -> frozenset[int]:
-        return drops.pending_in(drops.fixed_in(self.credentials))
+    def state(self) -> Path:
+        return Path(self.config.state)
 
 
 @dataclass
 class Dropped:
     studies: dict[str, tuple[int, int]]  # by job: how many it had to train on, and how many others
-    idle: list[str]  # the jobs that are unfinished and not running, and have yet to take it in
-    awaited: list[str]  # the running ones that have yet to
+    idle: list[str]  # the jobs that have yet to take it in, and that nothing is running
+    awaited: list[str]  # the others that have yet to
     lacking: str  # what a restored kit must still be given
+    doubt: str  # why some of the patients' studies may not have been found
 
 
 def drop(config: NodeConfig, ids: Sequence[str], anyway: bool, wait_s: float) -> Dropped:
@@ -79,43 +78,32 @@ def drop(config: NodeConfig, ids: Sequence[str], anyway: bool, wait_s: float) ->
     jobs = [*_jobs_in(kit)]
     if not (kit.scans or jobs or anyway):
         raise BadInputError(f"{kit.read_from} has no `[scans]`, and so no patients. {_ANYWAY}")
-    entries = [e for job in jobs if job.listed for e in (*job.listed.training, *job.listed.others)]
     earlier = _dropped_so_far(own.folder)
-    unknown = marks.keys() - earlier - {mark for entry in entries for mark in entry.patients}
-    present = _present_studies(kit, secret, set(marks), bool(unknown), anyway)
+    manifests = [job.listed for job in jobs if job.listed]
+    found = find_scans(kit.scans and kit.scans.of(kit.name), manifests, secret, marks.keys())
+    theirs = Fixed(patients=frozenset(marks), scans=found.scans).marks()
     if not anyway:
-        _require_known([marks[mark] for mark in marks if mark in unknown and mark not in present])
-        _require_some_left(jobs, earlier.union(marks))
+        known = earlier.patients | found.patients
+        _require_known([given for mark, given in marks.items() if mark not in known], found.doubt)
+        _require_some_left(jobs, earlier.marks() | theirs)
 
     for job in jobs:  # while the files may still be there, from which it was made
         if job.listed and not drops.fixed_in(job.credentials).manifest:
             manifest.write_record(job.credentials / manifest.NAME, job.listed)
     # A kit that lacks a drop may need a list of just those patients, although it knows them all.
     is_lacking = bool(_lacking_in(own.folder))
-    if new := [mark for mark in marks if is_lacking or mark not in earlier]:
-        drops.add(own.folder, new)
+    new = [mark for mark in marks if is_lacking or mark not in earlier.patients]
+    if new or not found.scans <= earlier.scans:
+        drops.add(own.folder, new, found.scans - earlier.scans)
     if trouble := asyncio.run(dropping.spread_lists(kit, FAILING_APART_S)):
         log.warning("Warning: the mirror lacks this drop until it works again: %s", trouble)
-    for job in jobs:
-        _take_if_finished(job)
-    awaited = asyncio.run(_awaited([job for job in jobs if job.was_running], own.folder, wait_s))
 
-    files = {file for entry in entries if entry.is_of(marks.keys()) for file in entry.files}
-    files.update(_files_of([study for studies in present.values() for study in studies]))
-
-    def is_theirs(scan: Known) -> bool:
-        in_header = scan.patient and mark_of_digest(secret, scan.patient)
-        return scan.file in files or in_header in marks
-
-    configs = kit, *(job.config for job in jobs)
-    for cache in filter(None, {each.scans.of(kit.name).cache for each in configs if each.scans}):
-        Cache(cache).delete(is_theirs)
-    return Dropped(
-        studies={job.name: _counts(job.listed, set(marks)) for job in jobs if job.listed},
-        idle=[job.name for job in jobs if job.pending and not job.was_running],
-        awaited=awaited,
-        lacking=_lacking_in(own.folder),
-    )
+    jobs = [*_jobs_in(kit)]  # one may have joined meanwhile, and none can from now on
+    theirs = Fixed(patients=frozenset(marks), scans=found.scans | earlier.scans).marks()
+    idle, awaited = _take_in(kit, jobs, wait_s)
+    dropping.clear_caches([kit, *(job.config for job in jobs)], theirs)
+    counts = {job.name: _counts(job.listed, theirs) for job in jobs if job.listed}
+    return Dropped(counts, idle, awaited, _lacking_in(own.folder), found.doubt)
 
 
 def _marks_of(ids: Sequence[str], secret: bytes) -> dict[bytes, str]:
@@ -133,11 +121,11 @@ def _marks_of(ids: Sequence[str], secret: bytes) -> dict[bytes, str]:
     return marks
 
 
-def _dropped_so_far(credentials: Path) -> frozenset[bytes]:
+def _dropped_so_far(credentials: Path) -> Fixed:
     """A damaged list may yet be mended from its copies."""
     with contextlib.suppress(BadInputError):
-        return drops.patients_in(credentials)
-    return frozenset()
+        return drops.known_in(credentials)
+    return Fixed()
 
 
 def _lacking_in(credentials: Path) -> str:
@@ -170,52 +158,12 @@ def _remade(name: str, config: NodeConfig) -> Manifest | None:
     return made
 
 
-def _present_studies(
-    kit: NodeConfig, secret: bytes, marks: set[bytes], reads_headers: bool, anyway: bool
-) -> dict[bytes, list[Study]]:
-    """Returns these patients' studies in the folder as it is now, which no job may have yet."""
-    found: dict[bytes, list[Study]] = {}
-    try:
-        is_a_folder = kit.scans and kit.scans.folder
-        scans = kit.scans and msgspec.structs.replace(kit.scans.of(kit.name), only=None)
-        studies = _listed(scans, reads_headers and not anyway) if scans and is_a_folder else []
-    except BadInputError as error:
-        if is_passing(error):
-            raise
-        log.warning("Warning: only the studies that jobs have listed are known. %s", error)
-        return found
-    for study in studies:
-        ids = [study.patient, study.in_path]
-        with contextlib.suppress(ValueError, PermissionError):
-            ids += [study.read_patient()] if reads_headers else []
-        for mark in marks.intersection(mark_of_patient(secret, each) for each in ids):
-            found.setdefault(mark, []).append(study)
-    return found
-
-
-def _listed(scans: Scans, asks_pacs: bool) -> list[Study]:
-    """A drop does not wait for a PACS, as the cache has a note of every scan that it holds."""
-    wanted = Wanted((), Findings(), (1, 1, 1), is_for_a_test=True, needs_splits=False)
-    try:
-        if asks_pacs or not scans.dicomweb:
-            return sources.list_folder(scans, wanted).studies
-    except (UnansweredError, SourceError) as error:
-        log.warning("Warning: only the studies that have been read are known. %s", error)
-    noted = msgspec.structs.replace(scans, skip_missing_files=True)
-    return sources.list_folder(noted, wanted, asks_pacs=False).studies
-
-
-def _files_of(studies: list[Study]) -> Iterator[bytes]:
-    for study in studies:
-        with contextlib.suppress(FileNotFoundError, PermissionError):
-            yield from filter(None, [study.digest_file()])
-
-
-def _require_known(unknown: list[str]) -> None:
+def _require_known(unknown: list[str], doubt: str) -> None:
     if unknown:
         raise BadInputError(
             f"No study has the patient {', '.join(map(repr, unknown))}. Write each ID as the table "
             f"or the files' headers have it. {_ANYWAY} Any later studies are then left out."
+            + (doubt and f" Not all studies could be searched. {doubt}")
         )
 
 
@@ -232,22 +180,61 @@ def _require_some_left(jobs: list[_Job], dropped: frozenset[bytes]) -> None:
                 )
 
 
-def _counts(listed: Manifest, marks: set[bytes]) -> tuple[int, int]:
+def _counts(listed: Manifest, marks: Set[bytes]) -> tuple[int, int]:
     training, others = (
         {e for e in side if e.is_of(marks)} for side in (listed.training, listed.others)
     )
     return len(training), len(others)
 
 
-def _take_if_finished(job: _Job) -> None:
-    """Only then is it certain, without the log, that the checkpoint has every saved step."""
-    with contextlib.suppress(DamagedError):  # which the job's own process will mend
-        rows = read_records(Path(job.config.state)) if (pending := job.pending) else {}
-        if stored := rows.get(("checkpoint", 0)):
-            state = msgspec.msgpack.decode(stored, type=HospitalState)
-            if state.final_version is not None and not state.unfiled:
-                drops.replace(job.credentials, pending, dropping.to_keep(job.config, rows))
-                forget_names(Credentials(job.credentials).studies, pending)
+def _take_in(kit: NodeConfig, jobs: list[_Job], wait_s: float) -> tuple[list[str], list[str]]:
+    """Returns the jobs that still lack a checkpoint: the idle ones, and the others."""
+    if not jobs:
+        return [], []
+    queue = RunFolder(Path(kit.job).parent).queue
+    queued = QueueReplica(Path(str(kit.read_from))).queue.jobs if has_a_queue(queue) else []
+    removed, is_served = {each.run for each in queued if each.is_removed}, is_in_use(queue)
+    due, running = [], []
+    for job in jobs:
+        is_due = dropping.is_due(job.credentials)
+        if job.config.run in removed or has_declined(job.config):
+            _take(job, _on_its_disk(job) if is_due else None)  # it is never computed again
+            continue
+        if is_due and (kept := _on_its_disk(job)) and _is_finished(kept):
+            _take(job, kept)
+        elif is_due:
+            due.append(job)
+            keeping.doubt(job.state)
+        if job.was_running or (is_served and job in due):
+            running.append(job)
+    awaited = asyncio.run(_awaited(running, Path(kit.credentials), wait_s))
+    return [job.name for job in due if job not in running], awaited
+
+
+def _on_its_disk(job: _Job) -> drops.Kept | None:
+    """Returns what the job's state folder has to keep, unless that is from before a `rewind`."""
+    with contextlib.suppress(DamagedError), records_to_check(job.state) as records:
+        is_old = rewinds.has_missed(job.state, rewinds.noted(job.config))
+        if records.read("checkpoint", 0) and not is_old:
+            kept, earlier = (
+                dropping.to_keep(job.config, records),
+                drops.replaced_in(job.credentials),
+            )
+            is_behind = earlier.kept and kept.saved.saved < earlier.kept.saved.saved
+            return None if is_behind and not dropping.unconfirmed(job.credentials) else kept
+    return None
+
+
+def _is_finished(kept: drops.Kept) -> bool:
+    """Only then is it certain, without the log, that this is all that a rebuild could need."""
+    state = checkpoint_in(kept.checkpoint)
+    return state.final_version is not None and not state.unfiled and dropping.has_every_part(kept)
+
+
+def _take(job: _Job, kept: drops.Kept | None) -> None:
+    pending = drops.pending_in(fixed := drops.fixed_in(job.credentials))
+    drops.replace(job.credentials, pending, kept, fixed.patients)
+    forget_names(Credentials(job.credentials).studies, pending)
 
 
 async def _awaited(running: list[_Job], credentials: Path, wait_s: float) -> list[str]:
@@ -255,6 +242,8 @@ async def _awaited(running: list[_Job], credentials: Path, wait_s: float) -> lis
     while (running := [job for job in running if not await _has_taken(job)]) and now_s() < until_s:
         if _lacking_in(credentials):  # so no job goes on
             break
+        for job in running:  # as a process from before the drop may have ended just now
+            keeping.doubt(job.state)
         await asyncio.sleep(LOOK_S)
     return [job.name for job in running]
 
@@ -262,8 +251,8 @@ async def _awaited(running: list[_Job], credentials: Path, wait_s: float) -> lis
 async def _has_taken(job: _Job) -> bool:
     """Its mirror must know that too, as the credentials may share the state folder's disk."""
     path = job.credentials / drops.REPLACED
-    if job.pending or not (job.config.mirror and path.exists()):
-        return not job.pending
+    if (is_due := dropping.is_due(job.credentials)) or not (job.config.mirror and path.exists()):
+        return not is_due
     files, seals = dropping.sealed_mirror(job.config)
     with contextlib.suppress(OSError):
         async with asyncio.timeout(FAILING_APART_S):

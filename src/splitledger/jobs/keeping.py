@@ -31,6 +31,11 @@ def note_whole(state: Path, stamp: object) -> None:
     write_durably(state / _WHOLE, _digest(state, stamp))
 
 
+def doubt(state: Path) -> None:
+    """Has `serve` run the job's process again, which it does within moments."""
+    (state / _WHOLE).unlink(missing_ok=True)
+
+
 def glance(state: Path) -> list[int]:
     """When the note was made, and when files last came or went. Empty if there is no note.
 

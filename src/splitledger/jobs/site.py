@@ -8,10 +8,12 @@ import asyncio
 import contextlib
 import logging
 import math
+import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Literal
 
+from splitledger.config.own_limits import own_limits
 from splitledger.config.timing import (
     ENDED_SCRUB_S,
     FAILED_APART_S,
@@ -40,7 +42,7 @@ from splitledger.jobs.twins import Twins
 from splitledger.protocol.alliance import Alliance
 from splitledger.protocol.notices import Answer, Inheritance, SiteReport
 from splitledger.protocol.queue import Queued
-from splitledger.system.concurrency import now_s
+from splitledger.system.concurrency import now_s, race
 from splitledger.system.outcomes import Outcome
 
 log = logging.getLogger(__name__)
@@ -118,7 +120,14 @@ class Site(Node):
         talking = self._contacts.keep_comparing, self._twins.announce, self._hand_in_answers
         upkeep = self._note_addresses, self._check_mirrors, self._seal_models, self._renew_waivers
         answering = self._answer, self._tell_of_retirements, self._see_to_newcomers
-        return [*super()._chores(), *talking, *answering, *upkeep]
+        return [*super()._chores(), *talking, *answering, *upkeep, self._spread_drops]
+
+    async def _spread_drops(self) -> None:
+        """The kit or the mirror may be from a backup, while no job has a process."""
+        from splitledger.hospital.dropping import spread_lists  # which a server must not import
+
+        trouble = await spread_lists(self._copy.config) if self._copy.config.scans else ""
+        await asyncio.sleep(FAILING_APART_S if trouble else ENDED_SCRUB_S)
 
     async def _note_addresses(self) -> None:
         """The site's commands look for a closed job's servers in that job's node file."""
@@ -383,13 +392,22 @@ class Site(Node):
         """
         while policy_of(self._copy).share_evaluation and not (job := self._job(duty)).is_over:
             folder = folder_of(self._copy, job).root
-            has_failed = (await run_command("evaluate", folder, "--once", is_quiet=True)).status
+            with self._waits.on(f"its hours of work, to evaluate job {job.name}"):
+                await self._until_hours(are_on=True)
+            evaluation = run_command("evaluate", folder, "--once", is_quiet=True)
+            outcome = await race(self._until_hours(are_on=False), evaluation)
             if not await asyncio.to_thread(keeping.is_whole, self._state_of(job), duty.stamp):
                 return False
-            if not has_failed:
+            if outcome and not outcome.status:
                 break
             await asyncio.sleep(10 * LOOK_S)
         return True
+
+    async def _until_hours(self, are_on: bool) -> Outcome | None:
+        limits = own_limits(self._copy.config, self._copy.credentials.enrolment)
+        while (limits().back_at_s(time.time()) is None) != are_on:
+            await asyncio.sleep(LOOK_S)
+        return None
 
     async def _check(self, duty: Duty) -> None:
         """Only an unfinished job's own process can tell whether its mirror is behind.

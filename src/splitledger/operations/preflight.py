@@ -259,6 +259,7 @@ class _Machine:
 
     def _data(self) -> str:
         from splitledger.data.opening import as_trained, counted, open_held, warnings_of
+        from splitledger.hospital.dropping import gather_lists
         from splitledger.learning.hospital import BottomAndHead
         from splitledger.learning.scores import coverage
 
@@ -268,6 +269,7 @@ class _Machine:
         queue = RunFolder(Path(self._config.job).parent).queue
         if self._credentials.job or has_a_queue(queue):  # it runs `serve`
             job = as_trained(job, self._credentials.folder)
+        gather_lists(self._config)
         studies, fingerprint = open_held(job, name, secret, kept)
         self._job = job = counted(job, name, studies)
         self._findings = len(studies.findings)

@@ -38,7 +38,6 @@ from splitledger.config.names import as_choices, by_name
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.config.scans import Scans, Split
 from splitledger.data import drops, medmnist, sides
-from splitledger.data.manifest import Fixed
 from splitledger.data.opening import as_trained, findings_of, open_own, open_studies, open_test_of
 from splitledger.data.sides import Past, Sides
 from splitledger.errors import BadInputError
@@ -224,8 +223,8 @@ class KeptBaseline:
             return open_test_of(job, hospital) if split == "test" else studies
         kept = self._about.sites[hospital]
         credentials = Path(self._moved(kept.credentials)) if kept.credentials else record
-        secret, dropped = Credentials(credentials).secret(), drops.patients_in(credentials)
-        fixed = drops.fixed_in(credentials) if kept.is_of_a_run else Fixed(patients=dropped)
+        secret = Credentials(credentials).secret()
+        fixed = drops.fixed_in(credentials) if kept.is_of_a_run else drops.known_in(credentials)
         own = open_own(job, hospital, past._replace(secret=secret, fixed=fixed))
         own.splits.require_untrained()
         if split == "test":

@@ -15,6 +15,7 @@ from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.names import in_order
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.errors import BadInputError
+from splitledger.hospital.dropping import gather_lists
 from splitledger.learning import own_statistics
 from splitledger.protocol.entries import TRUNK
 from splitledger.results.trunks import Chosen, choose_in
@@ -22,7 +23,15 @@ from splitledger.storage.files import exclusive
 
 
 def hospital_in(place: Path, name: str | None) -> NodeConfig:
-    """The name can be left out where there is only one."""
+    """Returns a hospital's node file, once its credentials have all the drops that it has made.
+
+    The name can be left out where there is only one.
+    """
+    gather_lists(config := _node_file_in(place, name))
+    return config
+
+
+def _node_file_in(place: Path, name: str | None) -> NodeConfig:
     folder = RunFolder(place)
     if has_several_nodes(folder):
         names = [path.stem for path in folder.node_files() if role_of(path.stem) == "hospital"]

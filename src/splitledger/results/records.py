@@ -16,7 +16,6 @@ from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.config.policy import Policy
 from splitledger.data import drops, sides
-from splitledger.data.manifest import Fixed
 from splitledger.data.opening import inherited_sides, past_of, pictures_in, sides_in
 from splitledger.data.sides import Past, Sides
 from splitledger.errors import BadInputError
@@ -79,7 +78,8 @@ def inherited_by(job: Job) -> dict[str, Sides]:
 
 def with_secret(past: Past, credentials: Path) -> Past:
     """Returns the records with the secret in that folder, if they cannot be read without it."""
-    is_needed = past.own.needs_secret or past.inherited.needs_secret or past.fixed != Fixed()
+    is_fixed = past.fixed.manifest or past.fixed.patients
+    is_needed = past.own.needs_secret or past.inherited.needs_secret or is_fixed
     return past._replace(secret=Credentials(credentials).secret()) if is_needed else past
 
 
@@ -89,7 +89,7 @@ def first_past(job: Job, name: str, inherited: dict[str, Sides]) -> Past:
     earlier = job.start and RunFolder(Path(job.start.run))
     if not earlier:
         return past
-    dropped = Fixed(patients=drops.patients_in(credentials := earlier.credentials(name)))
+    dropped = drops.known_in(credentials := earlier.credentials(name))
     return with_secret(past._replace(fixed=dropped), credentials)
 
 

@@ -23,10 +23,10 @@ from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
 from splitledger.data import drops
-from splitledger.data.manifest import Fixed
 from splitledger.data.opening import counted, open_studies
 from splitledger.data.sides import Past
 from splitledger.errors import BadInputError, FatalError
+from splitledger.hospital.dropping import gather_lists
 from splitledger.identity.credentials import Credentials
 from splitledger.learning import draws
 from splitledger.learning.hospital import BottomAndHead
@@ -108,8 +108,9 @@ def victims_in(source: Path, name: str | None, steps: int) -> tuple[str, list[Vi
         job, name = node.own_job(), node.name
         require_approved(job, node.policy)
         own = Credentials(Path(node.credentials))
-        dropped = drops.patients_in(own.folder)
-        past = Past(secret=own.secret(), fixed=Fixed(patients=dropped)) if dropped else None
+        gather_lists(node)
+        dropped = drops.known_in(own.folder)
+        past = Past(secret=own.secret(), fixed=dropped) if own.secret_file.exists() else None
     else:
         job, past = load_approved_job(source), None
     victim = rehearse(job, name, steps, past)

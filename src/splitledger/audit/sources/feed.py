@@ -16,6 +16,7 @@ from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
 from splitledger.errors import FatalError
 from splitledger.hospital.boundary import Boundary
+from splitledger.hospital.dropping import gather_lists
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.gate import Gate
 from splitledger.hospital.home import HomeServer
@@ -35,6 +36,7 @@ class Feed(contextlib.ExitStack):
     def __init__(self, config: NodeConfig) -> None:
         super().__init__()
         self.config, job = config, config.own_job()
+        gather_lists(config)
         self._gate, credentials = Gate(config, job), Credentials(Path(config.credentials))
         self.secret = credentials.secret()
         self.model = model = open_hospital(

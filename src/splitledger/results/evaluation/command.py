@@ -26,12 +26,13 @@ from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Split
-from splitledger.data.opening import findings_of
+from splitledger.data import sides
+from splitledger.data.opening import as_trained, findings_of, open_held
 from splitledger.errors import BadInputError, FatalError, PendingError
 from splitledger.hospital import metrics
 from splitledger.hospital.gate import has_declined
 from splitledger.hospital.job_records import SHARED_EVALUATION
-from splitledger.identity.credentials import write_private
+from splitledger.identity.credentials import Credentials, write_private
 from splitledger.learning.network.building import network_of
 from splitledger.protocol.entries import MOST_FINDINGS, Evaluation
 from splitledger.protocol.signatures import Signer
@@ -195,9 +196,26 @@ async def _share(
         return own, []
     if evaluated.split == "test":
         return None, []
+    if not _may_share(model):
+        logging.getLogger(__name__).warning(
+            "Warning: this evaluation is not shared. A held-out study has been dropped or "
+            "corrected since this hospital shared a figure, and the difference would describe it."
+        )
+        return None, []
     if is_once:
         own = _first(own, Path(model.config.credentials), policy.fewest_shared_patients)
     return own, await model.trunk.share(Signer(model.secret, model.config.run).signed(own))
+
+
+def _may_share(model: TrainedModel) -> bool:
+    """Notes the held-out studies. Returns whether all that it has shared was of these."""
+    if not model.job.data.findings:
+        return True
+    own = Credentials(Path(model.config.credentials))
+    job = as_trained(model.job, own.folder)
+    _, fingerprint = open_held(job, model.config.name, model.secret, own.studies)
+    assert fingerprint
+    return sides.judge(own.folder, fingerprint.own.sides().scored)
 
 
 def _first(own: Evaluation, credentials: Path, fewest_patients: int) -> Evaluation:
