@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from splitledger.protocol import points
 from tests.signing import signing_by_hashes
+from tests.simulation import drops
 from tests.simulation.aftermath import Aftermath
 from tests.simulation.credulous import Credulous
 from tests.simulation.machines import Alliance
@@ -46,6 +47,7 @@ LANE_SEEDS = range(450_000_000, 460_000_000)  # whose payloads travel in pieces
 STRAGGLER_SEEDS = range(480_000_000, 490_000_000)  # with slow nodes, and servers in two groups
 CHECKED_SEEDS = range(700_000_000, 710_000_000)  # whose servers often repeat each other's work
 FAULTY_SEEDS = CHECKED_SEEDS[5_000_000:]  # which check every pass, as one server errs in some
+DROP_SEEDS = range(810_000_000, 820_000_000)  # whose hospital drops patients: see `drops.py`
 QUEUE_SEEDS = range(500_000_000, 510_000_000)  # which have several jobs: see `queues/`
 LIFE_SEEDS = QUEUE_SEEDS[9_000_000:]  # whose servers open and close those jobs by themselves
 NEWCOMER_SEEDS = QUEUE_SEEDS[8_000_000:9_000_000]  # likewise, and sites join running jobs
@@ -68,7 +70,7 @@ class Result:
 
 def stalled_in(seed: int) -> Role | None:
     seed %= ZONED
-    if seed in REPAIR_SEEDS or seed in CLOSED_SEEDS or seed in QUEUE_SEEDS:
+    if seed in REPAIR_SEEDS or seed in CLOSED_SEEDS or seed in QUEUE_SEEDS or seed in DROP_SEEDS:
         return None
     return "trunk" if seed in STALLED_HOST_SEEDS else STALLED.get(seed % 10)
 
@@ -77,6 +79,10 @@ def simulate(whole_seed: int, tracing: bool = False) -> Result:
     world, seed = World(whole_seed, tracing), whole_seed % ZONED
     if seed in QUEUE_SEEDS:
         return _simulate_a_queue(whole_seed, world)
+    if seed in DROP_SEEDS:
+        world = drops.tell(whole_seed, tracing)
+        seen, miss = +world.seen, world.nearest_miss
+        return Result(whole_seed, world.failure, seen, world.now_s, 0.0, miss, world.trace)
     shape = Shape.draw(world.chance, stalled_in(seed), seed in LARGE_SEEDS)
     if seed in REPAIR_SEEDS:
         shape = shape.outlasting_repairs(world.chance)
