@@ -112,7 +112,7 @@ def test_no_later_job_has_a_dropped_scan_whose_id_has_been_corrected(kit) -> Non
     write_study(kit.folder, number := 3, "")
     kit.give_ids({number: "T1"})
     kit.join()
-    kit.give_ids({number: "Q77"})
+    kit.table.write_text(kit.table.read_text().replace("T1", "Q77"))
     kit.drop("T1")
     assert kit.in_a_later_job() == {*range(40)} - {number} and kit.cached() == 39
 
