@@ -101,7 +101,7 @@ def test_a_watch_is_not_stuck_while_a_long_line_comes_over_a_slow_link(breaks_of
 
     watch = contextlib.nullcontext(Watch("first", mock.Mock(readany=arrived.get)))
     member = mock.Mock(address="first", watch=lambda _: watch)
-    ledger._write = mock.AsyncMock(return_value=_Written(member, 7, bootstrap, 1))
+    ledger._write = mock.AsyncMock(return_value=_Written(member, Header(7), bootstrap, 1))
 
     async def first_entries() -> list[bytes] | None:
         with contextlib.suppress(LedgerUnavailableError):
@@ -142,7 +142,7 @@ def read_while_written(
             written_s.append(now_s())
             grown.notify()
             if writes_itself:
-                ledger._note(_Written(member, 7, bootstrap, len(written_s)))
+                ledger._note(_Written(member, Header(7), bootstrap, len(written_s)))
 
     async def follow() -> None:
         async for entries in ledger.follow(0):
@@ -150,7 +150,7 @@ def read_while_written(
             heard.extend(entries)
 
     member = mock.Mock(address="first", watch=watch)
-    ledger._write = mock.AsyncMock(return_value=_Written(member, 7, bootstrap, 0))
+    ledger._write = mock.AsyncMock(return_value=_Written(member, Header(7), bootstrap, 0))
     world._grid_s, process = 0.0005, Process(world, "trunk-0")
     writing, following = process.create_task(write()), process.create_task(follow())
     world.run(lambda: writing.done() and world.now_s > written_s[-1] + 1)

@@ -3,6 +3,9 @@
 The servers' real client and the real members both stand on these. A call has no
 deadline of its own: across a cut link, or at a member that is paused, it simply hangs. It may take
 effect long after its caller has given up, and an append may land twice.
+
+If the `Log` has a `call_s`, calls queue for their etcd's processor. A call that finds no idle
+connection first queues for a handshake, and one that is given up takes its connection with it.
 """
 
 import asyncio
@@ -26,6 +29,8 @@ from splitledger.ledger.gateway import (
 from splitledger.protocol.ports import LedgerUnavailableError
 from tests.simulation.raft import BEAT_S, Etcd, Kind, Log, Request, Trim
 from tests.simulation.world import Process, wake
+
+HANDSHAKE_CALLS = 8  # a handshake costs an etcd as much as so many calls
 
 Reply = Callable[[Any], None]  # with a result, or with a `MemberError`
 
@@ -58,7 +63,7 @@ class FakeLedger(EtcdLedger):
         written = await super()._write(write)
         if asyncio.current_task() is self._trimming and self._through > written.bootstrap.position:
             revision = written.bootstrap.revision_of(self._through)
-            self._log.last_trim = Trim(self._process, written.cluster_id, revision)
+            self._log.last_trim = Trim(self._process, written.header.cluster_id, revision)
             self._log.happened("trim")
             await asyncio.sleep(1e-6)
         return written
@@ -132,6 +137,7 @@ class FakeGateway(Gateway):
     @contextlib.asynccontextmanager
     async def watch(self, revision: int) -> AsyncIterator["_Watch"]:
         watch = _Watch(self, await self._ask(lambda etcd, reply: reply(etcd)), revision)
+        watch.etcd.idle_connections[self._caller] -= 1  # which ends with the watch
         try:
             yield watch
         finally:
@@ -185,6 +191,23 @@ class FakeGateway(Gateway):
                 reply(MemberError(f"cannot reach {self._host}"))
             elif not (etcd.works and etcd.is_serving):
                 world.after(BEAT_S, arrive, etcd)
+            elif not self._log.call_s:
+                take(etcd)
+            elif etcd.idle_connections[self._caller]:
+                etcd.idle_connections[self._caller] -= 1
+                etcd.compute(self._log.call_s, take)
+            else:
+                world.seen["handshake with a member"] += 1
+                etcd.compute(HANDSHAKE_CALLS * self._log.call_s, send_unless_given_up)
+
+        def send_unless_given_up(etcd: Etcd) -> None:
+            if not answered.done():
+                etcd.compute(self._log.call_s, take)
+
+        def take(etcd: Etcd) -> None:
+            nonlocal taken_by
+            if not (taken_by := etcd).runs:
+                reply(MemberError("the connection ended with its etcd"))
             elif etcd.votes or learners_too:
                 serve(etcd, reply)
             else:
@@ -201,9 +224,12 @@ class FakeGateway(Gateway):
             else:
                 world.after(BEAT_S, hand_over, result)
 
-        sent_s = world.now_s
+        sent_s, taken_by = world.now_s, None
         world.after(self.delay_s(), arrive, None)
-        if isinstance(result := await answered, MemberError):
+        result = await answered
+        if taken_by:
+            taken_by.idle_connections[self._caller] += 1
+        if isinstance(result, MemberError):
             raise result
         return result
 
@@ -227,7 +253,7 @@ class _Watch:
     """It stays with one etcd, which may deliver an entry long after it was committed."""
 
     def __init__(self, gateway: FakeGateway, etcd: Etcd, revision: int) -> None:
-        self._gateway, self._etcd, self._world = gateway, etcd, etcd.process.world
+        self._gateway, self.etcd, self._world = gateway, etcd, etcd.process.world
         self._revision = revision  # the next to send
         self._caller: Process = asyncio.get_running_loop()
         self._inbox: list[Changes] = []
@@ -237,7 +263,7 @@ class _Watch:
         self._send()
 
     async def read(self) -> list[Changes]:
-        if not self._etcd.runs:
+        if not self.etcd.runs:
             self._send()
         while not self._inbox:
             if self._is_closed:
@@ -250,17 +276,17 @@ class _Watch:
     def close(self) -> None:
         if not self._is_closed:
             self._is_closed = True
-            self._etcd.listeners.remove(self._send)
+            self.etcd.listeners.remove(self._send)
             wake(self._waiter)
 
     def _send(self) -> None:
-        has_news = self._etcd.state.revision >= self._revision or not self._etcd.runs
+        has_news = self.etcd.state.revision >= self._revision or not self.etcd.runs
         if has_news and not (self._is_on_its_way or self._is_closed):
             self._is_on_its_way = True
             self._world.after(self._gateway.delay_s(), self._deliver)
 
     def _deliver(self) -> None:
-        etcd = self._etcd
+        etcd = self.etcd
         if self._is_closed or etcd.host in etcd.log.wires.dark:
             return
         if not self._gateway.is_clear(outward=False) or (etcd.runs and not etcd.works):

@@ -9,6 +9,7 @@ from those IDs, which change by records of their own. Whether that keeps every c
 up to the real member: see `members.py`.
 """
 
+import collections
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, Literal, NamedTuple, Protocol
@@ -181,6 +182,8 @@ class Etcd:
         self._held: dict[Etcd, int] = {}  # as leader: how much of its log each follower has
         self._sending: set[Etcd] = set()
         self._changing_until = 0  # it takes one change of membership at a time
+        self.idle_connections = collections.Counter[Process]()  # by caller
+        self._busy_until_s = 0.0
 
     @property
     def runs(self) -> bool:
@@ -196,7 +199,7 @@ class Etcd:
 
     @property
     def header(self) -> Header:
-        return Header(self.cluster.id, self.id, self.state.revision)
+        return Header(self.cluster.id, self.id, self.state.revision, self.term)
 
     @property
     def votes(self) -> bool:
@@ -207,6 +210,12 @@ class Etcd:
             self.has_exited.set_result(1)
         for listener in list(self.listeners):
             listener()
+
+    def compute(self, takes_s: float, then: Callable[["Etcd"], None]) -> None:
+        """Queues for this etcd's processor."""
+        now_s = self._world.now_s
+        self._busy_until_s = max(self._busy_until_s, now_s) + takes_s
+        self._world.after(self._busy_until_s - now_s, then, self)
 
     def reaches(self, other: "Etcd") -> bool:
         wires = self.log.wires
@@ -365,6 +374,7 @@ class Log:
         self.onlooker = onlooker
         self.etcds: dict[str, Etcd] = {}  # each member's last
         self.outages = 0  # in which no server reaches any member
+        self.call_s = 0.0  # of an etcd's processor, for each call
         self.flakiness = 0.0  # the share of appends that go wrong in each of three ways
         self.delayers: list[Callable[[bytes], bool]] = []  # each may keep a proposal for later
         self.last_trim: Trim | None = None

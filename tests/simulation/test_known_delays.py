@@ -1,4 +1,4 @@
-"""Three delays that real nodes have shown. Each has a file in journal/bugs/.
+"""Delays that real nodes have shown. Each has a file in journal/bugs/.
 
 A scene that does not come about raises `RuntimeError`, so that it is no expected failure.
 """
@@ -68,7 +68,6 @@ def test_a_small_site_waits_little_longer_than_the_ledger_stands_still() -> None
         assert gap_s(alliance, from_s, alliance.world.now_s) <= PROMISED_GAP_S
 
 
-@open_bug("two-invitations-strand-a-member")
 def test_all_members_vote_soon_after_two_have_invited_at_once(monkeypatch) -> None:
     """ledger-0 reads its disk last, and invites while ledger-1 has won only its first guest."""
     bootstrap, invite = startup.Startup._bootstrap, RecoveryEndpoints.invite

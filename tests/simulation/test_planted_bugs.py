@@ -11,11 +11,13 @@ import copy
 import dataclasses
 import functools
 from collections.abc import Callable
+from contextlib import nullcontext
 from typing import Any
 
 import msgspec
 import pytest
 
+from splitledger.config.job import MEMBERS
 from splitledger.errors import LostPartError
 from splitledger.hospital.copies import SealedFiles
 from splitledger.hospital.history import History
@@ -33,7 +35,7 @@ from splitledger.protocol import job_life
 from splitledger.protocol.accounts import Account, PreparedGroup
 from splitledger.protocol.alliance import Alliance
 from splitledger.protocol.budget import Budget, Claim
-from splitledger.protocol.entries import Join, Refuse, Refused, Saved, Waive
+from splitledger.protocol.entries import NO_OP, Join, Refuse, Refused, Saved, Waive
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.rounds import by_first_of_shard
@@ -75,6 +77,7 @@ from tests.simulation.run import (
     ZONED,
     simulate,
 )
+from tests.simulation.test_cut_links import between, cut, mend, speed, training
 
 SEEDS = range(1000)
 STALL_SEEDS = range(9, 2000, 10)
@@ -358,9 +361,26 @@ def epoch_forgotten(patch: Patch) -> None:
     patch.setattr(Disk, "note_epoch", lambda self, epoch: None)
 
 
-@breaks("final", seeds=LEDGER_SEEDS)
-def longest_copy_taken_for_the_most_recent(patch: Patch) -> None:
-    patch.setattr(rules.Copy, "rank", property(lambda self: (0, 0, self.position)))
+@pytest.mark.parametrize("is_planted", [False, True])
+def test_the_longest_copy_taken_for_the_most_recent_is_caught(
+    is_planted: bool, monkeypatch: Patch
+) -> None:
+    """Few seeds leave a deposed leader with the longest log, so this scene does."""
+    if is_planted:
+        monkeypatch.setattr(rules.Copy, "rank", property(lambda self: (0, 0, self.position)))
+    with training("abc") as alliance:
+        deposed = alliance.log.leader
+        cut(alliance, between([deposed.host], [name for name in MEMBERS if name != deposed.host]))
+        for _ in range(1000):
+            alliance.log.land(NO_OP)
+        assert speed(alliance, 5)
+        for member in alliance.members:
+            member.go_down(power=False)
+        mend(alliance)
+        for member in alliance.members:
+            member.come_up()
+        with pytest.raises(RuntimeError, match=r"^final") if is_planted else nullcontext():
+            assert speed(alliance, 10)
 
 
 @breaks("final", seeds=LEDGER_SEEDS)

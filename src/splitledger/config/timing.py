@@ -111,7 +111,7 @@ PARDON_S = 60.0  # a slow server works again for this long, if a hospital reache
 # A server and the ledger.
 FLUSH_S = 0.5  # the longest that a server leaves an entry unwritten, if nobody waits for it
 QUIET_LOG_S = 0.75  # when the log is quiet this long, a server writes to it to prove that it can
-HEDGE_S = 0.4  # a write that is not answered by then goes to the next member as well
+HEDGE_S = 0.4  # a write that is not answered by then is late, and may go to another member too
 GIVE_UP_S = 5.0  # on a call to etcd
 WATCH_STUCK_S = 0.5  # how long a watch may keep us waiting for a position that exists
 WATCH_QUIET_S = 1.5  # how long a watch may be silent before we find out whether the log is

@@ -1,13 +1,14 @@
 """A trunk server's view of the ledger: append to the log, follow it, trim it.
 
-A write goes to the member that last answered. If no answer comes in `HEDGE_S` it goes to the next
-as well, and so on round, until one answers. That may append a proposal twice, which is harmless.
+A write goes to the member that last answered, and to others too if it is late: see `attempts.py`.
+That may append a proposal twice, which is harmless.
 
 A watch is believed only after a write has succeeded in the same cluster, so a member of a cluster
 that has been replaced is never followed. Every write and every heartbeat tells us a position that
 exists. A watch that does not deliver it is stuck, whatever the cause, and is given up for another
 member's. But etcd sends up to 1,000 entries as one line, so a watch is not stuck while parts of a
-line still arrive.
+line still arrive. Each watch that was lately given up doubles the patience with the next, because a
+busy ledger is late at every member, and a new watch costs it a handshake.
 
 A member that the coordinator has found slow is tried last, and its watch is given up too.
 
@@ -20,6 +21,7 @@ What one member holds may be damaged. If two hold what no server would write, th
 """
 
 import asyncio
+import collections
 import contextlib
 import functools
 import ssl
@@ -31,13 +33,13 @@ import aiohttp
 from splitledger.config.node import NodeConfig, host_of
 from splitledger.config.timing import (
     GIVE_UP_S,
-    HEDGE_S,
     REST_TICK_S,
     RETRY_S,
     WATCH_QUIET_S,
     WATCH_STUCK_S,
 )
 from splitledger.ledger import layout
+from splitledger.ledger.attempts import Attempts
 from splitledger.ledger.gateway import (
     Changes,
     Gateway,
@@ -57,7 +59,7 @@ from splitledger.protocol.ports import (
     LedgerUnavailableError,
     TrimmedError,
 )
-from splitledger.system.concurrency import Signal, now_s
+from splitledger.system.concurrency import Shared, Signal, now_s
 from splitledger.transport.resting import is_resting
 
 
@@ -65,7 +67,7 @@ class _Written(NamedTuple):
     """Records the member and the cluster through which a write succeeded."""
 
     member: Gateway
-    cluster_id: int
+    header: Header
     bootstrap: Bootstrap
     position: int  # where the log stood after the write
 
@@ -74,6 +76,7 @@ Write = Callable[[Gateway], Awaitable[Header]]
 
 FAST_ENTRIES_S = 80  # from which a new connection for each batch costs less than it saves
 BATCH_S = 1.0
+_LATELY_S = 2 * GIVE_UP_S
 
 
 def members_nearest_first(config: NodeConfig) -> list[str]:
@@ -116,6 +119,9 @@ class EtcdLedger:
         self._bootstraps: dict[int, Bootstrap] = {}  # by cluster ID
         self._highest = 0  # the furthest position that is known to exist
         self._carried_patience = Patience(GIVE_UP_S)
+        self._attempts = Attempts[_Written](lambda at: Gateway(self._session, at).status())
+        self._probes = Shared(lambda: self._write(Gateway.probe))
+        self._given_up_s = collections.deque[float](maxlen=3)  # the last watches that were late
 
     async def append(self, proposal: bytes) -> int:
         """Returns the proposal's position. `LedgerUnavailableError` means unknown: ask again."""
@@ -124,7 +130,7 @@ class EtcdLedger:
 
     async def end(self) -> int:
         """Returns the last position that was committed before this call, or a later one."""
-        return (await self._write(Gateway.probe)).position
+        return (await self._probes.next()).position
 
     async def follow(self, after: int) -> AsyncGenerator[list[bytes], None]:
         """Yields consecutive entries from `after` + 1, until it raises."""
@@ -140,6 +146,8 @@ class EtcdLedger:
                     yield [each[len(mark) :] if each.startswith(mark) else b"" for each in entries]
         except (MemberError, DamagedError, TimeoutError) as error:
             self._note_failure(source.member, error)
+            if isinstance(error, TimeoutError):
+                self._given_up_s.append(now_s())
             # That member is tried last next time.
             self._addresses.sort(key=lambda address: address == source.member.address)
             raise self._unavailable(str(error) or "a member did not answer") from error
@@ -151,7 +159,7 @@ class EtcdLedger:
         try:
             async with asyncio.timeout(GIVE_UP_S):
                 await source.member.compact(
-                    source.bootstrap.revision_of(through), source.cluster_id
+                    source.bootstrap.revision_of(through), source.header.cluster_id
                 )
         except (MemberError, TimeoutError) as error:
             if "has been compacted" not in str(error):
@@ -183,57 +191,38 @@ class EtcdLedger:
 
     async def close(self) -> None:
         await self._session.close()
+        await self._attempts.close()
 
     @functools.cached_property
     def _session(self) -> aiohttp.ClientSession:
         return open_session(self._tls, remembers=[*map(host_of, self._addresses)])
 
     async def _write(self, write: Write) -> _Written:
-        """Tries one member after another, without waiting for the earlier ones to fail."""
-        loop = asyncio.get_running_loop()
-        give_up_at = loop.time() + GIVE_UP_S
         addresses = sorted(self._addresses, key=self._avoided.__contains__)
-        attempts: set[asyncio.Task[_Written | str]] = set()
-        problem = "no member answered"
         try:
-            while loop.time() < give_up_at:
-                member = Gateway(self._session, addresses[0])
-                addresses.append(addresses.pop(0))
-                attempts.add(asyncio.create_task(self._attempt(write, member)))
-                done, attempts = await asyncio.wait(
-                    attempts, timeout=HEDGE_S, return_when=asyncio.FIRST_COMPLETED
-                )
-                for outcome in (attempt.result() for attempt in done):
-                    if isinstance(outcome, _Written):
-                        self._note(outcome)
-                        return outcome
-                    problem = outcome
-                if done:
-                    await asyncio.sleep(RETRY_S)
-            raise self._unavailable(problem)
-        finally:
-            for attempt in attempts:
-                attempt.cancel()
+            written = await self._attempts.write(addresses, functools.partial(self._attempt, write))
+        except MemberError as error:
+            raise self._unavailable(str(error)) from None
+        self._note(written)
+        return written
 
-    async def _attempt(self, write: Write, member: Gateway) -> _Written | str:
-        """What was written, or else what went wrong."""
+    async def _attempt(self, write: Write, address: str) -> _Written:
+        member = Gateway(self._session, address)
         try:
             header = await write(member)
             if header.cluster_id not in self._bootstraps:
                 self._bootstraps[header.cluster_id] = await member.bootstrap_of(header.cluster_id)
         except MemberError as error:
             self._note_failure(member, error)
-            return str(error)
+            raise
         if header.revision < layout.BOOTSTRAP_REVISION:
-            return "the ledger is being bootstrapped"
+            raise MemberError("the ledger is being bootstrapped")
         bootstrap = self._bootstraps[header.cluster_id]
         if bootstrap.job:
-            return f"{member.address}: its cluster is of release 0.2.0"
+            raise MemberError(f"{address}: its cluster is of release 0.2.0")
         if bootstrap.generation != self._generation:
-            return f"{member.address}: its cluster is of another generation"
-        return _Written(
-            member, header.cluster_id, bootstrap, bootstrap.position_at(header.revision)
-        )
+            raise MemberError(f"{address}: its cluster is of another generation")
+        return _Written(member, header, bootstrap, bootstrap.position_at(header.revision))
 
     def _note_failure(self, member: Gateway, error: Exception) -> None:
         if isinstance(error, SpoiltError | DamagedError):
@@ -257,11 +246,11 @@ class EtcdLedger:
         return layout.read_carried(value)
 
     async def _entries(self, source: _Written, position: int) -> AsyncGenerator[list[bytes], None]:
-        member, cluster_id, bootstrap, _ = source
+        member, header, bootstrap, _ = source
         if position < bootstrap.trimmed:
             raise TrimmedError(through=bootstrap.trimmed)
         if position < bootstrap.position:
-            yield (await self._carried(member, cluster_id))[position - bootstrap.trimmed :]
+            yield (await self._carried(member, header.cluster_id))[position - bootstrap.trimmed :]
             position = bootstrap.position
         while True:
             async with contextlib.aclosing(self._watched(source, position)) as batches:
@@ -276,11 +265,16 @@ class EtcdLedger:
                         since, since_s = position, now_s()
             await self._written.until(lambda: self._highest > position, BATCH_S)  # noqa: B023
 
+    @property
+    def _patience(self) -> int:
+        """Returns by how much the timeouts of a watch are multiplied."""
+        return 1 << sum(now_s() < at_s + _LATELY_S for at_s in self._given_up_s)
+
     async def _watched(self, source: _Written, position: int) -> AsyncGenerator[list[bytes], None]:
         """Yields what one watch delivers, until it raises."""
         member, bootstrap = source.member, source.bootstrap
         async with contextlib.AsyncExitStack() as stack:
-            async with asyncio.timeout(WATCH_QUIET_S):
+            async with asyncio.timeout(WATCH_QUIET_S * self._patience):
                 opening = member.watch(bootstrap.revision_of(position + 1))
                 watch = await stack.enter_async_context(opening)
             timer, is_last_resort = _WatchTimer(), member.address in self._avoided
@@ -296,8 +290,8 @@ class EtcdLedger:
                 if entries:
                     yield entries
                 timer.note(waited_s, position, self._highest)
-                if timer.overdue_s > WATCH_STUCK_S:
-                    raise MemberError(f"{member.address}: stuck at position {position}")
+                if timer.overdue_s > WATCH_STUCK_S * self._patience:
+                    raise TimeoutError(f"{member.address}: stuck at position {position}")
                 if timer.quiet_s > WATCH_QUIET_S:
                     await self._write(Gateway.probe)
                     timer.quiet_s = 0
@@ -338,7 +332,7 @@ def _consecutive(changes: list[Changes], source: _Written, after: int) -> list[b
     """The entries in `changes`. Raises unless they follow on from `after` without a gap."""
     entries: list[bytes] = []
     for change in changes:
-        if change.header.cluster_id != source.cluster_id:
+        if change.header.cluster_id != source.header.cluster_id:
             raise MemberError(f"{source.member.address}: it is in another cluster now")
         if change.compact_revision:
             raise TrimmedError(through=source.bootstrap.position_at(change.compact_revision) - 1)

@@ -6,7 +6,7 @@ import math
 import selectors
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
-from typing import Any, TypeVar
+from typing import Any, Generic, TypeVar
 
 from splitledger.system.clock import boot_time_s
 
@@ -104,6 +104,30 @@ class Ration:
         if (wait_s := self._next_s - (at_s := now_s())) > 0:
             await asyncio.sleep(wait_s)
         self._next_s = max(self._next_s, at_s - (self._burst - 1) * every_s) + every_s
+
+
+class Shared(Generic[T]):
+    """Makes one call at a time, for all who asked before that call began."""
+
+    def __init__(self, call: Callable[[], Awaitable[T]]) -> None:
+        self._call, self._turn = call, asyncio.Lock()
+        self._begun = self._ended = 0  # the numbers of the last such calls
+        self._outcome: T | Exception
+
+    async def next(self) -> T:
+        """Returns or raises what a call does that begins after this one."""
+        before = self._begun
+        async with self._turn:
+            if self._ended <= before:
+                self._begun += 1
+                try:
+                    self._outcome = await self._call()
+                except Exception as error:
+                    self._outcome = error
+                self._ended = self._begun
+            if isinstance(self._outcome, Exception):
+                raise self._outcome
+            return self._outcome
 
 
 async def race(*coroutines: Coroutine[Any, Any, T]) -> T:

@@ -17,7 +17,7 @@ import errno
 import itertools
 import logging
 import math
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -40,7 +40,7 @@ from splitledger.config.timing import (
 )
 from splitledger.identity.credentials import Credentials
 from splitledger.ledger import layout
-from splitledger.ledger.gateway import Gateway, MemberError, open_session
+from splitledger.ledger.gateway import Gateway, MemberError, Status, open_session
 from splitledger.ledger.member import etcd, member_ids
 from splitledger.ledger.member.calls import Calls
 from splitledger.ledger.member.checking_in import CheckingIn
@@ -132,11 +132,13 @@ class _Member:
             for name, member in config.members.items()
             if name != config.name
         }
-        # A handshake would count as slowness. Nothing that these answer bears on safety.
-        self._timed = {
+        # By these it only decides to give its etcd up, which is always safe. A handshake would
+        # count as slowness, and would add to the load just when commits are late.
+        self._watched = {
             name: Gateway(kept_open, each.address) for name, each in self._others.items()
         }
-        self._timed[config.name] = self._own
+        self._timed = self._watched | {config.name: self._own}
+        self._waiting = RecoveryEndpoints(config.members, generation.number, kept_open)
         self._commits_s = collections.deque([0.0], maxlen=2)  # how long its last probes took
         self._endpoints = RecoveryEndpoints(config.members, generation.number, by_address)
         self._disk = Disk(config, generation.number)
@@ -198,7 +200,7 @@ class _Member:
             swapped_s = self._trust.revocations.told_by.get(server, -math.inf)
             return now_s() < swapped_s + 2 * (CORE_REVOCATIONS_EVERY_S + timing().silence_s)
 
-        others = [self._timed[name] for name in self._others]
+        others = [*self._watched.values()]
         await CheckingIn(network, others, check_in, commit_s, heed, is_answering).run()
 
     async def _try_the_disk(self) -> None:
@@ -339,7 +341,7 @@ class _Member:
         """Probes our etcd until one of the reasons to give it up holds, and returns that."""
         while True:
             asked_s = now_s()
-            if why := await race(self._outlast_any_stall(), self._until_outnumbered(way_in)):
+            if why := await race(self._outlast_any_stall(way_in), self._until_outnumbered(way_in)):
                 return why
             if settling.done():
                 self._commits_s.append(now_s() - asked_s)
@@ -366,7 +368,7 @@ class _Member:
         invited = way_in.nonces if isinstance(way_in, Invitation) else {}
         while True:
             await asyncio.sleep(LOOK_S)
-            nonces = await self._endpoints.nonces(list(self._others))
+            nonces = await self._waiting.nonces(list(self._others))
             self._others_wait = bool(nonces)
             missing = {member for member, nonce in nonces.items() if nonce != invited.get(member)}
             if invited and not self._has_voted:  # one that was not invited joins only after that
@@ -374,9 +376,11 @@ class _Member:
             if len(missing) > len(self._config.members) - QUORUM:
                 return f"it cannot commit without {' and '.join(sorted(missing))}"
 
-    async def _outlast_any_stall(self) -> str | None:
+    async def _outlast_any_stall(self, way_in: Invitation | Admission) -> str | None:
         """Returns None once our etcd commits, or else why it is not worth waiting for."""
-        return await race(self._until_committed(), self._until_stalled())
+        return await race(
+            self._until_committed(), self._until_stalled(isinstance(way_in, Invitation))
+        )
 
     async def _until_committed(self) -> None:
         """An election can drop a probe, and a slow disk can delay one. So the probes overlap."""
@@ -395,28 +399,44 @@ class _Member:
 
         await race(probe(), probe_anew())
 
-    async def _until_stalled(self) -> str:
-        since_s, committed, carried = now_s(), None, None
+    async def _until_stalled(self, is_invited: bool) -> str:
+        """Returns once our etcd has long made no progress, which a late answer shows as well."""
+        statuses = collections.deque[Status](maxlen=1)
+
+        async def keep_asking() -> str:
+            while True:
+                statuses.append(await self._insist(self._own.status))
+                await asyncio.sleep(self._patience_s / 6)
+
         await asyncio.sleep(self._patience_s / 3)
+        return await race(self._judge_the_stall(statuses, is_invited), keep_asking())
+
+    async def _judge_the_stall(self, statuses: Sequence[Status], is_invited: bool) -> str:
+        """It counts its own looks and not time, so that it blames no etcd for its own pause."""
+        looks, committed, carried = 1, None, None
         while True:
-            own, theirs, with_us, _ = await asyncio.gather(
-                self._briefly(self._own.status),
+            theirs, with_us, _ = await asyncio.gather(
                 self._others_cluster(),
                 self._committed_with_us(),
                 asyncio.sleep(self._patience_s / 3),
             )
+            looks, own = looks + 1, statuses[-1] if statuses else None
             if own and not theirs:  # a cluster in which every commit is slow is still at work
-                since_s = since_s if committed in (None, own.raft_index) else now_s()
+                looks = looks if committed in (None, own.raft_index) else 0
                 committed = own.raft_index
             if with_us is not None:
-                since_s = since_s if carried is None or with_us <= carried else now_s()
+                looks = looks if carried is None or with_us <= carried else 0
                 carried = with_us
             if theirs and own and theirs != own.header.cluster_id:
                 return "the others have bootstrapped a new cluster"
             # It may only lag behind the others. If none commits, a new cluster is the quicker way.
             patiences = 4 if theirs else 1 if self._others_wait else 2
+            if theirs and not own and is_invited and not self._has_voted:
+                patiences = 1  # its host may have lost to another, so its cluster never begins
             starting_s = 0.0 if self._has_voted else self._pace.starting_s
-            if (stalled_s := now_s() - since_s) >= patiences * self._patience_s + starting_s:
+            if (
+                stalled_s := looks / 3 * self._patience_s
+            ) >= patiences * self._patience_s + starting_s:
                 return f"it has not committed for {stalled_s:.0f} s"
             self._say_waiting(self.waiting_on or f"{QUORUM} ledger members to agree")
 
@@ -427,7 +447,7 @@ class _Member:
         """
         if self._has_voted or not self._others_wait:
             return None
-        asking = (self._briefly(other.status) for other in self._others.values())
+        asking = (self._briefly(other.status) for other in self._watched.values())
         statuses = await asyncio.gather(*asking)
         return max((status.raft_index for status in statuses if status), default=None)
 
@@ -450,7 +470,7 @@ class _Member:
                 since_s = now_s()
         while True:
             await self._until_its_turn()
-            others = (self._briefly(other.probe) for other in self._others.values())
+            others = (self._briefly(other.probe) for other in self._watched.values())
             if all(await asyncio.gather(*others)):  # so they can do without this one
                 return "its timeouts are for slow disks, and the disks are quick again"
 
@@ -461,7 +481,7 @@ class _Member:
     async def _others_cluster(self) -> int | None:
         """The cluster in which another member commits, if any does."""
         headers = await asyncio.gather(
-            *(self._briefly(other.probe) for other in self._others.values())
+            *(self._briefly(other.probe) for other in self._watched.values())
         )
         return next((header.cluster_id for header in headers if header), None)
 

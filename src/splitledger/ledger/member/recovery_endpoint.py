@@ -126,7 +126,7 @@ class RecoveryEndpoints:
 
     _members: Mapping[str, Member]
     _generation: int
-    _session: aiohttp.ClientSession  # which dials afresh
+    _session: aiohttp.ClientSession  # which must dial afresh, if anything final rests on an answer
 
     def __post_init__(self) -> None:
         self._answer_s = dict.fromkeys(self._members, MEMBER_ANSWER_S)  # allowed for a nonce

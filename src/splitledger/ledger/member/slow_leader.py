@@ -29,6 +29,7 @@ log = logging.getLogger(__name__)
 _SLOW_S = 0.08  # a commit that takes less is not worth an election
 _COMPARING_S = 1.0
 _FEWEST_ANSWERS = 3
+_RESTING_DELAYS = 50  # of its own, after a comparison that has found nothing
 _OUT_OF_REACH = 0.6  # of an election timeout, beyond twice what an answer usually takes
 _SLICES = 4  # of that wait, so that a pause of this process uses up only one
 _REST_S, _LONGEST_REST_S = 10.0, 3600.0  # after a hand-over
@@ -125,6 +126,9 @@ async def _relieve_if_slow(name: str, members: Mapping[str, Gateway]) -> bool:
     leader = next((each for each in paces if paces[each].member_id == status.leader), None)
     followers_s = [pace.delay_s for each, pace in paces.items() if each != leader]
     if not (leader and name in paces and is_far_slower(paces[leader].delay_s, followers_s)):
+        # A comparison costs each member dozens of calls' worth, which a busy one cannot spare.
+        own_s = paces[name].delay_s if name in paces else math.inf
+        await asyncio.sleep(min(_RESTING_DELAYS * own_s, MEMBER_PATIENCE_S))
         return False
     await members[leader].hand_over(status.header.member_id)  # which fails if it no longer leads
     log.warning(

@@ -24,6 +24,7 @@ from dataclasses import dataclass
 from splitledger.config.node import role_of
 from splitledger.config.timing import (
     ANSWER_S,
+    GIVE_UP_S,
     LOOK_S,
     QUIET_LOG_S,
     RETRY_S,
@@ -55,7 +56,7 @@ from splitledger.protocol.ports import (
 )
 from splitledger.protocol.release import WIRE, is_of_this_wire
 from splitledger.protocol.steps import next_chain_hash
-from splitledger.system.concurrency import Waits, every, now_s, race
+from splitledger.system.concurrency import Shared, Waits, every, now_s, race
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.comparing import Comparisons
 from splitledger.trunk.log.upgrades import Upgrades, first_for_a_later_release
@@ -102,6 +103,7 @@ class LogReader:
         self._heard_s = -math.inf  # from the ledger
         self.stall_ended_s = -math.inf  # the ledger's last that could make a coordinator unfit
         self._caught_up = False
+        self._no_ops = Shared(lambda: self._write(None))
         self.has_closed_log = False  # as much of it as can be had
         self._closed_at = 0  # the position, if the job is closed and has finished
         self._reached = self._saved = 0  # the position and the steps that a closed job's log had
@@ -251,13 +253,22 @@ class LogReader:
     async def propose(self, entry: Entry | None, reached: Point | None = None) -> bool:
         """One attempt. Returns whether the entry has been read back; the state says if it counted.
 
-        False means unknown, never no: it may land at any later time.
+        False means unknown, never no: it may land at any later time. All who propose no entry share
+        one write.
         """
+        return await (self._write(entry, reached) if entry else self._no_ops.next())
+
+    async def _write(self, entry: Entry | None, reached: Point | None = None) -> bool:
+        """Waits for the entry's position while the log moves, as a second copy would lie beyond."""
         if (position := await self.append(entry)) is None:
             return False
         if reached:
             reach(reached)
-        return await self._archive.until(lambda: self._state.position >= position, ANSWER_S)
+        while (before := self._state.position) < position:
+            await self._archive.until(lambda: self._state.position >= position, GIVE_UP_S)
+            if self._state.position == before:
+                return False
+        return True
 
     async def append(self, entry: Entry | None) -> int | None:
         """The entry's position, if the ledger has said."""
