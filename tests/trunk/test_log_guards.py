@@ -315,6 +315,19 @@ async def test_a_deposed_coordinator_cannot_unseat_its_successor(server: Lone) -
 
 
 @alone
+async def test_a_deposed_coordinator_takes_no_server_from_an_unfit_successor(server: Lone) -> None:
+    """A ledger that stalls makes every coordinator unfit."""
+
+    async def beat() -> Heartbeat:
+        return await asyncio.sleep(0.25, replace(heartbeat_at([]), is_fit=False))
+
+    attachment = attachment_of(server)
+    await started(attachment.answer(mock.Mock(peer=T2, receive_any=beat), Attach(2, 0)), 5)
+    with pytest.raises(DeclinedError, match="fenced"):
+        await asyncio.wait_for(attachment.answer(mock.Mock(receive_any=beat), Attach(1, 0)), 1)
+
+
+@alone
 async def test_a_server_that_hears_no_heartbeats_stops_reporting(server: Lone) -> None:
     channel = mock.Mock(peer=T1, receive_any=asyncio.Event().wait)
     link = await started(attachment_of(server).answer(channel, Attach(1, 0)), timing().failover_s)

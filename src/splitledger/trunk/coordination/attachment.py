@@ -137,7 +137,9 @@ class Attachment:
     ) -> None:
         """Until a later link takes this one's place."""
         # A coordinator that has not read of its successor must not cut that one's link here.
-        is_bound = self.is_led or (self._link and coordinator == self._peers.name)
+        # That holds while the successor is unfit too, as a stalled ledger makes every one so.
+        is_heard = now_s() - self.beat_s < timing().failover_s
+        is_bound = self._link and (is_heard or coordinator == self._peers.name)
         if election < max(self._archive.state.elections, self._election if is_bound else 0):
             raise DeclinedError("fenced")
         if election != self._election:
