@@ -346,6 +346,16 @@ async def test_a_look_through_many_rounds_lets_the_server_do_its_other_work(serv
 
 
 @alone
+async def test_the_gradients_of_a_large_round_are_not_listed_anew_for_each(server: Lone) -> None:
+    server.reads(*OPENING, *(sealed(prepared(n)) for n in range(200)))
+    assert len(server.state.unsummed()) == 200
+    repair = Repair(server.archive, server.peers, server.replicas, server.blobs, *[mock.Mock()] * 2)
+    with mock.patch.object(type(server.state), "unsummed", wraps=server.state.unsummed) as listing:
+        await started(repair._refill_steps(), 20)
+    assert 0 < listing.call_count < 30
+
+
+@alone
 async def test_a_closed_job_keeps_what_the_entries_that_only_the_ledger_has_may_name(
     server: Lone,
 ) -> None:

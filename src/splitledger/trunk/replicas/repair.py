@@ -194,9 +194,13 @@ class Repair:
         while True:
             earlier = self._state.unsummed()
             await asyncio.sleep(4 * REPAIR_S)
-            for blob, save in self._state.unsummed().items():
-                if blob in earlier and self._is_duty(save) and blob in self._state.unsummed():
+            unsummed = self._state.unsummed()
+            for blob in [each for each in earlier if not self._blobs.holds(each)]:
+                if (save := unsummed.get(blob)) and self._is_duty(save):
+                    position = self._state.position
                     await self._refill(blob, save.shard)
+                    if self._state.position > position:
+                        unsummed = self._state.unsummed()
 
     def _is_duty(self, save: Save) -> bool:
         servers = dict.fromkeys([*save.shard, *self._peers.ring(save.step.batch)])
