@@ -11,6 +11,7 @@ from splitledger.config.folder import OPERATOR
 from splitledger.errors import FatalError
 from splitledger.jobs import commands, consent, queue_api
 from splitledger.jobs.children import run_command
+from splitledger.jobs.contacts import Contacts
 from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.protocol.notices import Answer, Offer
 from tests.installation.lonely import (
@@ -97,6 +98,38 @@ def test_a_long_queue_is_told_in_pages(
         await apis.all(Lonely.hears_that_a_job_has_begun)
         await commands.look(node.copy)
         assert QueueReplica(node.copy.node_file).chain == apis.nodes["trunk-0"].copy.chain
+
+
+def test_a_node_that_is_far_behind_fetches_each_record_once_and_keeps_it(
+    lonely: Lonelies, apis: Apis, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """All servers once sent it everything, which no thin link carried in time."""
+    monkeypatch.setattr(queue_api, "_PAGE_BYTES", 1)
+    monkeypatch.setattr(queue_api, "_BRIEF_BYTES", 1)
+    fetched, most, page_of = [], 0, Contacts._page
+
+    async def over_a_thin_link(contacts: Contacts, *question: object) -> tuple:
+        news, page = await page_of(contacts, *question)
+        await asyncio.sleep(0)
+        if page and len(fetched) >= most:
+            raise TimeoutError
+        fetched.extend(page)
+        return news, page
+
+    @played
+    async def _() -> None:
+        nonlocal most
+        node_file = (node := lonely(OPERATOR)).copy.node_file
+        known = node.copy.count
+        for _ in range(6):
+            await apis.all(Lonely.hears_of_an_offer)
+        monkeypatch.setattr(Contacts, "_page", over_a_thin_link)
+        for most in 3, 100:  # noqa: B007
+            with Contacts(QueueReplica(node_file), Path()) as contacts:
+                await contacts.compare_with_all()
+        assert fetched == apis.nodes["trunk-0"].copy.queue.records[known:]
+        assert QueueReplica(node_file).chain == apis.nodes["trunk-0"].copy.chain
+        assert contacts.has_heard_all
 
 
 def test_a_site_that_refills_a_falsely_ended_job_trains_when_it_goes_on(lonely: Lonelies) -> None:

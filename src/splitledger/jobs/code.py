@@ -26,6 +26,8 @@ from splitledger.system.whole_files import files_under
 log = logging.getLogger(__name__)
 
 MOST_CODE_BYTES = 4 << 30
+# Only a peer that stalls on purpose is slower. A fetch shares a hospital's limit with its steps.
+_ANSWER_S, _SLOWEST_BYTES_S = 60, 1000
 _PIECE_BYTES = 1 << 20
 
 
@@ -146,8 +148,9 @@ async def receive(channel: Channel, plan: Plan, folder: Path, checks: bool = Fal
             whole = blake3()
             with (make_folder((draft / name).parent) / Path(name).name).open("wb") as file:
                 for size_bytes in _pieces(expected):
-                    await channel.receive(Content)
-                    whole.update(piece := await channel.receive_payload(size_bytes))
+                    async with asyncio.timeout(_ANSWER_S + size_bytes / _SLOWEST_BYTES_S):
+                        await channel.receive(Content)
+                        whole.update(piece := await channel.receive_payload(size_bytes))
                     await asyncio.to_thread(file.write, piece)
             if whole.digest() != expected.digest:
                 raise LinkError(

@@ -4,6 +4,9 @@ A node hands a notice to any one server, which puts it in the ledger. It asks th
 records that follow its own. A server is *current* if it has read the ledger to its end since it was
 asked, so its answer has all that was decided before the question.
 
+A node that lacks many records fetches one page at a time, whichever server it is from, and keeps
+each page. So a thin link carries each record once, however many servers there are.
+
 All that a hospital sends goes through its boundary.
 """
 
@@ -82,6 +85,7 @@ class Contacts(contextlib.ExitStack):
         self._copy, self._name = copy, config.name
         self._is_disputed = False  # by half of the servers, when all were last asked
         self._bypasses: dict[str, Bypass] = {}  # at a trunk server, by run
+        self._fetching = asyncio.Lock()  # a page
         self._egress = None
         if role_of(config.name) == "hospital":
             self._egress = EgressFile(egress_path, own.secret(), Waits())
@@ -225,8 +229,7 @@ class Contacts(contextlib.ExitStack):
         return code.is_here(plan, folder)
 
     async def _fetch_code_from(self, server: str, plan: Plan, folder: Path) -> None:
-        longest_s = _LONGEST_S + sum(each.size_bytes for each in plan.files.values()) / 1e5
-        async with self.opened(server, FetchCode(plan.run), longest_s) as channel:
+        async with self.opened(server, FetchCode(plan.run), None) as channel:
             await code.receive(channel, plan, folder, checks=bool(self._egress))
 
     async def store_code(self, server: str, plan: Plan, folder: Path) -> None:
@@ -252,7 +255,13 @@ class Contacts(contextlib.ExitStack):
         """Takes a server's news. Returns its whole queue if the copy is no part of that."""
         copy = self._copy
         count, chain = copy.count, copy.chain
-        news, after, records = await self.hear(server, may_wait, reads_on)
+        news, records = await self._page(server, AskQueue(count, chain, may_wait, reads_on))
+        after = count if news.after == count else 0
+        if news.has_more:
+            if after == count:
+                await self._catch_up(server)
+            count, chain = copy.count, copy.chain
+            news, after, records = await self.hear(server, reads_on)
         self.withdrawals[server] = news.withdrawals
         self._take_own_withdrawals()
         self.waiting[server] = news.waiting
@@ -282,20 +291,31 @@ class Contacts(contextlib.ExitStack):
             with contextlib.suppress(OSError):  # a full disk must not keep a node from the news
                 await self._copy.save()
 
+    async def _catch_up(self, server: str) -> None:
+        """Takes that server's pages for as long as they continue the copy."""
+        copy, has_more = self._copy, True
+        while has_more:
+            async with self._fetching:
+                count, chain = copy.count, copy.chain
+                news, page = await self._page(server, AskQueue(count, chain))
+                if page and (news.after, copy.count, copy.chain) == (count, count, chain):
+                    copy.take(count, page)
+                    await self._save()
+                has_more = news.has_more and copy.count > count
+
     async def hear(
-        self, server: str, may_wait: bool = False, reads_on: bool = False
+        self, server: str, reads_on: bool = False
     ) -> tuple[QueueNews, int, list[Record]]:
         """Returns a server's news, how many of the copy's records it has, and those that follow."""
         after, chain, records = self._copy.count, self._copy.chain, list[Record]()
         until_s = now_s() + _LONGEST_S
         while now_s() < until_s:
-            asked = AskQueue(after + len(records), chain, may_wait and not records, reads_on)
+            asked = AskQueue(after + len(records), chain, reads_on=reads_on)
             news, page = await self._page(server, asked)
             if news.after != asked.count:
                 after, chain, records = 0, self._copy.queue.chains[0], []
-            chain, records = chain_after(chain, page), records + page
+            chain, records, reads_on = chain_after(chain, page), records + page, False
             if not news.has_more:
-                self.called_s[server] = {site: now_s() - s for site, s in news.unheard_s.items()}
                 return news, after, records
         raise LinkError(f"{server} has yet more to tell of the queue")
 
@@ -304,6 +324,7 @@ class Contacts(contextlib.ExitStack):
         async with self.opened(server, asked, longest_s) as channel:
             news = await channel.receive(QueueNews)
             payload = await channel.receive_payload(news.size_bytes)
+        self.called_s[server] = {site: now_s() - s for site, s in news.unheard_s.items()}
         try:
             return news, msgspec.msgpack.decode(payload, type=list[Record])
         except (msgspec.DecodeError, ValueError, RecursionError) as error:

@@ -49,7 +49,8 @@ from splitledger.system.concurrency import Waits, now_s
 
 log = logging.getLogger(__name__)
 
-_PAGE_BYTES = 1 << 22
+_PAGE_BYTES = 1 << 18
+_BRIEF_BYTES = 1 << 12  # for a caller that asks all servers at once, or has little time left
 
 
 class QueueApi:
@@ -144,6 +145,8 @@ class QueueApi:
         after = asked.count if agrees() or not is_current else 0
         records = copy.queue.records[after:] if agrees() or is_current else []
         told = encode(page := _page_of(records))
+        if (asked.reads_on or asked.may_wait) and len(told) > _BRIEF_BYTES:
+            told = encode(page := [])
         words = "free space on its disk" if self._is_full else self.waits.describe(at_once=True)
         words = next((of for of in self._members_waits().values() if AWAITED_RECOVERY in of), words)
         news = QueueNews(

@@ -680,7 +680,10 @@ class Terms(Tagged, frozen=True):
 
 
 class AskQueue(Tagged, frozen=True):
-    """Asks for the queue's entries after those that the caller has."""
+    """Asks for the queue's entries after those that the caller has.
+
+    With `may_wait` or `reads_on`, the answer has them only if they are few.
+    """
 
     count: Number
     chain: Digest  # the chain hash of those
