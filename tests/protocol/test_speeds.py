@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from splitledger.protocol.pieces import BLOCK_BYTES
 from splitledger.protocol.speeds import LEAST_CATCH_UP_S, Look, Speed
 
 LINK_BYTES_S = 125e6
@@ -16,6 +17,7 @@ class Path:
         self.bytes_s, self.most_bytes_s = LINK_BYTES_S, 2 * LINK_BYTES_S
         self.late_share = self.jitter_s = self.swing_s = 0.0  # as on a host that stalls the sender
         self.knows_of_lateness = True
+        self.piece_bytes, self._allowed = 0, 0.0  # if given, the sender sends whole pieces
         self._most_s, self._lost_share, self._noise = queue_s, lost_share, noise
         self.speed, self._chance = Speed(), random.Random(0)
         self._at_s = self._queued = self._late = 0.0
@@ -26,7 +28,9 @@ class Path:
         while self._at_s < until_s:
             self._at_s += (span_s := self.speed.look_s)
             late_s = self.late_share * span_s
-            self._queued += min(self.speed.pace_bytes_s, self.most_bytes_s) * (span_s - late_s)
+            self._allowed += min(self.speed.pace_bytes_s, self.most_bytes_s) * (span_s - late_s)
+            left = self._allowed % self.piece_bytes if self.piece_bytes else 0.0
+            self._queued, self._allowed = self._queued + self._allowed - left, left
             self._queued -= (sent := min(self._queued, self.bytes_s * span_s))
             self._queued -= (over := max(0.0, self._queued - self._most_s * self.bytes_s))
             carried, dropped, late = carried + sent, dropped + over, self._late
@@ -58,6 +62,19 @@ def test_a_path_whose_speed_changes_is_followed(times: float) -> None:
     path.run(5)
     used, dropped = path.run(10)
     assert used > 0.93 and dropped < 0.02
+
+
+@pytest.mark.parametrize("thin_mbit_s", [0.3, 0.8, 1.3, 2.0])
+def test_a_path_that_was_very_thin_is_used_again_once_it_has_recovered(thin_mbit_s: float) -> None:
+    """Its pieces then arrive within one look each, and further apart than the looks are."""
+    path = Path(queue_s=1.0)
+    path.piece_bytes, path.speed.payload_bytes = BLOCK_BYTES, 2 << 20
+    path.bytes_s, path.most_bytes_s = thin_mbit_s * 1e6 / 8, LINK_BYTES_S / 10
+    path.run(120)
+    assert path.speed.pace_bytes_s < 2.1 * path.bytes_s
+    path.bytes_s = LINK_BYTES_S / 20
+    path.run(30)
+    assert path.run(60)[0] > 0.9
 
 
 def test_a_busy_processor_or_small_windows_do_not_lower_the_pace() -> None:

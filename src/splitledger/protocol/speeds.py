@@ -29,6 +29,8 @@ import math
 import statistics
 from typing import NamedTuple
 
+from splitledger.protocol.pieces import BLOCK_BYTES
+
 LEAST_GAIN, MOST_GAIN = 1.05, 2.0
 RISKED_S = 0.008  # of queue, by a gain on a path that is full already
 RESTING_GAIN = 0.97
@@ -51,6 +53,7 @@ _NEARLY = 0.85  # of the speed: a queue beside a lower rate is none of this send
 _SHORT = 0.97  # of the pace: if less than this arrives in rests, the path has become slower
 _ROUND_LOOKS = 5  # of which none falls on the start or the end of a payload
 _LOOK_BYTES = 1 << 20
+_PIECES_APART = 3  # times the least piece's time at the pace: a longer silence ends a payload
 _SHORTEST_LOOK_S, _LONGEST_LOOK_S = 0.006, 0.05
 
 
@@ -94,6 +97,7 @@ class Speed:
         self._round: list[tuple[float, Look, bool]] = []
         self._looked_s = self._counts_from_s = -math.inf
         self._was_arriving = False
+        self._between_pieces: Look | None = None
         self._last: tuple[float, Look, bool] | None = None  # which counts if bytes go on arriving
 
     @property
@@ -116,6 +120,16 @@ class Speed:
     def note(self, at_s: float, look: Look, is_the_limit: bool = True) -> None:
         """Unless this pace `is_the_limit` of the senders, a low rate says nothing of the path."""
         self._windows_bytes_s = look.windows_bytes_s or math.inf
+        # At a very low pace, most looks fall between two pieces. Those count with the next look.
+        apart_s = _PIECES_APART * BLOCK_BYTES / self.pace_bytes_s
+        if before := self._between_pieces:
+            look = look._replace(lost_bytes=look.lost_bytes + before.lost_bytes)
+            look = look._replace(late_s=look.late_s + before.late_s)
+            self._was_arriving &= at_s < self._looked_s + apart_s + 2 * _LONGEST_LOOK_S
+        is_early = self._was_arriving and not look.arrived_bytes and at_s < self._looked_s + apart_s
+        self._between_pieces = look if is_early else None
+        if is_early:
+            return
         since_s, self._looked_s = self._looked_s, at_s
         was_arriving, self._was_arriving = self._was_arriving, look.arrived_bytes > 0
         self._late_s += look.late_s  # which shows a round trip later, and so is of no one round
@@ -185,6 +199,7 @@ class Speed:
         ):
             if _NEARLY * self.bytes_s > self._rested_at_bytes_s:
                 self._next_rest = SHORTEST_REST
+                self._rested.clear()  # those rests were of a slower path
             self._resting, self._next_rest = self._next_rest, min(2 * self._next_rest, LONGEST_REST)
             risked_s = 0.0 if ended.is_lossy else RISKED_S * SHORTEST_REST / self._resting
             self._gain = min(max(1 + risked_s / unnoticed_s, LEAST_GAIN), MOST_GAIN)
