@@ -25,7 +25,7 @@ import psutil
 
 from benchmarks.trace import hops
 from splitledger.cluster.links import Links
-from splitledger.cluster.machine import HOST, allow_many_sockets
+from splitledger.cluster.machine import HOST
 from splitledger.cluster.preparation import write_node_files
 from splitledger.config.files import write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
@@ -46,6 +46,7 @@ from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles, make_folder, settlement_path
 from splitledger.storage.records import SqliteRecords
 from splitledger.system.concurrency import Waits, WakefulLoop, now_s
+from splitledger.system.descriptors import allow_many_sockets
 from splitledger.transport.network import TlsNetwork
 from splitledger.trunk.keeper import ServerPorts
 from splitledger.trunk.server import TrunkServer

@@ -16,7 +16,6 @@ from pathlib import Path
 import numpy as np
 
 from splitledger import cli
-from splitledger.cluster.machine import allow_many_sockets
 from splitledger.config.node import NodeConfig, load_node, split_address
 from splitledger.identity.credentials import Credentials
 from splitledger.learning import numerics
@@ -24,6 +23,7 @@ from splitledger.protocol.entries import Refuse
 from splitledger.protocol.messages import Done, Follow, Grant, News, Propose, Recompute
 from splitledger.protocol.ports import LinkError
 from splitledger.protocol.steps import Step, StepId
+from splitledger.system.descriptors import allow_many_sockets
 from splitledger.transport.limits import MOST_STRANGERS, SITE_CONNECTIONS
 from splitledger.transport.network import TlsNetwork
 

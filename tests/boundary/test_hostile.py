@@ -11,7 +11,7 @@ import pytest
 
 from splitledger.audit.log import read_facts
 from splitledger.cluster.launcher import launch
-from splitledger.cluster.machine import allow_many_sockets, free_addresses
+from splitledger.cluster.machine import free_addresses
 from splitledger.cluster.processes import node_command
 from splitledger.config.node import split_address
 from splitledger.identity.authorities import Authorities
@@ -19,6 +19,7 @@ from splitledger.protocol.entries import Pause, Refuse, decode_entry
 from splitledger.protocol.messages import Done, Grant, Message, Recompute
 from splitledger.protocol.ports import Channel, LinkError
 from splitledger.system.concurrency import now_s, race, stop
+from splitledger.system.descriptors import allow_many_sockets
 from splitledger.transport import limits
 from splitledger.transport.network import TlsNetwork
 from tests.clusters import Run, splitledger, write_job

@@ -29,6 +29,7 @@ from splitledger.storage.files import make_folder
 from splitledger.system import extras
 from splitledger.system.allocator import keep_heap_small
 from splitledger.system.concurrency import SparingLoop, WakefulLoop, both
+from splitledger.system.descriptors import allow_many_sockets
 
 app = typer.Typer()
 Format = Annotated[
@@ -241,6 +242,7 @@ def _started(role: str, kit: Path, form: LogFormat) -> Iterator[NodeConfig]:
     extras.require(role)
     from splitledger.identity.credentials import Credentials
 
+    allow_many_sockets()
     start_logging(config.name, form)
     adopt(load_job(Path(config.job)).timing_of_nodes)
     try:

@@ -18,7 +18,7 @@ from splitledger.cluster.drill import Drill
 from splitledger.cluster.forking import Ancestor
 from splitledger.cluster.links import Links
 from splitledger.cluster.logbook import EVERY_NODE, SAVED_EVERY_S, Logbook, Stretch
-from splitledger.cluster.machine import allow_many_sockets, cores_for
+from splitledger.cluster.machine import cores_for
 from splitledger.cluster.new_nodes import grown, set_up
 from splitledger.cluster.preparation import prepared, write_node_files
 from splitledger.cluster.processes import Command, NodeProcess, node_command, variables_of
@@ -44,6 +44,7 @@ from splitledger.storage.blobs import blob_at, blob_folder
 from splitledger.storage.roll import write_roll
 from splitledger.system.clock import held_steady, time_of_day_s
 from splitledger.system.concurrency import Signal, every, first_cause, now_s, race, stop
+from splitledger.system.descriptors import allow_many_sockets
 from splitledger.system.whole_files import files_in
 
 log = logging.getLogger(__name__)

@@ -1,9 +1,8 @@
-"""What this machine has to give: processors, memory, ports and file descriptors."""
+"""What this machine has to give: processors, memory and ports."""
 
 import contextlib
 import os
 import random
-import resource
 import socket
 from collections.abc import Iterator
 from pathlib import Path
@@ -49,11 +48,6 @@ def cores_for(name: str, job: Job) -> set[int]:
     else:
         return set(cores)
     return {cores[(first + step) % len(cores)] for step in range(_NODE_CORES)}
-
-
-def allow_many_sockets() -> None:
-    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (min(most, 1 << 16), most))
 
 
 @contextlib.contextmanager

@@ -1,5 +1,6 @@
 """Measures how busy the cores are on which this process may run, whoever keeps them busy."""
 
+import contextlib
 import os
 import time
 
@@ -13,13 +14,15 @@ class Cores:
         self._allowed = os.sched_getaffinity(0)
         self._usable = min([len(self._allowed), *core_quotas()])
         self._looked_s, self._busy_s = time.monotonic(), self._read_busy_s()
+        self._share = 0.0
 
     def busy_share(self) -> float:
-        """Returns a share from 0 to 1, of the time since the last call."""
+        """Returns a share from 0 to 1, of the time since the last call that could read it."""
         looked_s, busy_s = self._looked_s, self._busy_s
-        self._looked_s, self._busy_s = time.monotonic(), self._read_busy_s()
-        share = (self._busy_s - busy_s) / (self._usable * (self._looked_s - looked_s))
-        return min(1.0, max(0.0, share))
+        with contextlib.suppress(OSError):  # a mere gauge must not stop its server
+            self._looked_s, self._busy_s = time.monotonic(), self._read_busy_s()
+            self._share = (self._busy_s - busy_s) / (self._usable * (self._looked_s - looked_s))
+        return min(1.0, max(0.0, self._share))
 
     def _read_busy_s(self) -> float:
         times = enumerate(psutil.cpu_times(percpu=True))

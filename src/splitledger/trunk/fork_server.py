@@ -195,7 +195,8 @@ def _serve_forks(server: socket.socket) -> None:
         if not work:
             return None
         die_with_us = dying_with_us()
-        with contextlib.suppress(OSError):  # the server will find its socket closed, and ask anew
+        # The server will find its socket closed, and ask anew. With no free descriptor, none comes.
+        with contextlib.suppress(OSError, IndexError):
             if not (pid := os.fork()):
                 with contextlib.suppress(BaseException):
                     die_with_us()
