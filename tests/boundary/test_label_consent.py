@@ -14,7 +14,7 @@ from splitledger.config.files import write_toml
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.job import Privacy
 from splitledger.config.policy import Policy, asked_of_the_sites
-from splitledger.config.versions import FIRST, SECOND
+from splitledger.config.versions import FIRST, FOURTH, SECOND
 from splitledger.console.terminal.jobs import in_full
 from splitledger.errors import BadInputError
 from splitledger.hospital.label_consent import label_refusal, note_asked, require_whole_protection
@@ -160,6 +160,14 @@ def test_an_old_job_that_would_expose_labels_is_not_trained(kit: RunFolder, cens
     (rewound := config.history_path.with_name("rewound-1")).mkdir()
     config.history_path.rename(rewound / config.history_path.name)
     require_whole_protection(old, config, studies)
+
+
+def test_an_earlier_job_is_not_trained_on_repeated_studies(kit: RunFolder) -> None:
+    job, config = replace(kit.job(), privacy=Privacy(label_epsilon=1)), load_kit(kit.root)
+    old, census = job.with_versions(FOURTH), Census(8, [1], {1: 1})
+    require_whole_protection(old, config, mock.Mock(census=lambda: census, repeated=0))
+    with pytest.raises(BadInputError, match=f"has 1 such copies.*{KEY}"):
+        require_whole_protection(old, config, mock.Mock(census=lambda: census, repeated=1))
 
 
 def test_a_hospital_decides_by_the_log_before_it_joins(tmp_path: Path) -> None:

@@ -47,6 +47,7 @@ class Manifest(msgspec.Struct, frozen=True):
     lengths: tuple[int, ...]  # of the `Dataset`s, for as long as they have only the job's items
     balance: dict[str, tuple[int, int]] = {}  # the times that `repeats.balance_of` gave at first
     order: list[int] = []  # `Studies.order`, as it was at first
+    copies: frozenset[bytes] = frozenset()  # a row of each study that `copies.py` has left out
 
     def places_of(self, marks: Set[bytes]) -> frozenset[int]:
         entries = enumerate(self.training if marks else ())

@@ -29,6 +29,7 @@ from splitledger.data import (
     split,
 )
 from splitledger.data.cache import Cache, Known
+from splitledger.data.copies import Copies
 from splitledger.data.decoders import attempt, from_decoders, raise_if_passing, why
 from splitledger.data.manifest import Entry, Manifest
 from splitledger.data.own_splits import OwnSplits
@@ -107,6 +108,9 @@ class OwnStudies:
                 require(self.origin, self.training, wanted, scans)
             except BadInputError as error:
                 self._refuse_unless_watched(error, "So it is trained on them as they are.")
+        self._copies, self._repeated = list[Study](), 0
+        if wanted.is_protected:
+            self._leave_copies_out(fixed.manifest)
         self._balance = repeats.balance_of(self.training, scans, wanted)
         self._balance |= fixed.manifest.balance if fixed.manifest else {}
         self.training = repeats.as_trained(self.training, scans, wanted, self._balance)
@@ -120,6 +124,29 @@ class OwnStudies:
                 "%s: this job ignores %d rows or items that were added after %s joined it",
                 *(self.origin, listing.late, hospital),
             )
+
+    def _leave_copies_out(self, first: Manifest | None) -> None:
+        copies, selection = Copies(self.training, self.known, self._wanted), self.selection
+        if self._wanted.arithmetic <= FOURTH.arithmetic:
+            self._repeated = copies.of_one_patient
+            return
+        stayed: dict[bytes, bool] = {}  # by row, unless a `Dataset`'s items may have moved
+        is_dropping_items = self._scans.dataset and selection.patients
+        if first and first.lengths == self._listing.lengths and not is_dropping_items:
+            stayed = dict.fromkeys(first.copies, False) | {e.rows[0]: True for e in first.training}
+        gone = {first.training[place].picture for place in selection.gone} if first else set()
+        left = copies.once(lambda each: stayed.get(self._row_of(each)), gone, self._past.secret)
+        names = {study.name for study in left}
+        self._copies = [study for study in self.training if study.name not in names]
+        self.training = left
+        if self._copies:
+            self._doubts.append(
+                f"{self.origin}: {len(self._copies):,} studies, such as {self._copies[0].name}, "
+                "repeat another's picture. To protect its labels, this job trains on it only once."
+            )
+
+    def _row_of(self, study: Study) -> bytes:
+        return self.selection.marks_of_rows(self._listing.rows[study.name])[0]
 
     @property
     def dropped_places(self) -> frozenset[int]:
@@ -157,7 +184,8 @@ class OwnStudies:
         unread = earlier.unread.union(selection.marks_of_rows(listing.unread_rows))
         is_as_long = listing.lengths == earlier.lengths  # or only their pictures tell the items
         lengths = listing.lengths if is_as_long else ()
-        return Manifest(training, others, unread, lengths, self._balance)
+        copies = earlier.copies.union(map(self._row_of, self._copies))
+        return Manifest(training, others, unread, lengths, self._balance, copies=copies)
 
     def close_gaps(self) -> None:
         """Leaves dropped patients out altogether, for training that no log has counted."""
@@ -236,6 +264,7 @@ class OwnStudies:
             identify_held_out=functools.partial(self.identify, self.held_out),
             is_by_place=any(each.is_by_place for each in self.training),
             order=self.order(),
+            repeated=self._repeated,
             held_out_marks=functools.partial(self._marks, self.held_out),
         )
 

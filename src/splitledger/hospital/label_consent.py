@@ -16,7 +16,7 @@ from pathlib import Path
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy, why_unprotected
-from splitledger.config.versions import FIRST, SECOND
+from splitledger.config.versions import FIRST, FOURTH, SECOND
 from splitledger.errors import BadInputError
 from splitledger.identity.credentials import Credentials, write_private
 from splitledger.learning.studies import Studies
@@ -39,18 +39,30 @@ def require_whole_protection(
 
     The log has `saved` steps of the hospital. A history may be lost, or have more after a restore.
     """
-    is_old = job.versions.arithmetic <= SECOND.arithmetic
-    if not (is_old and studies.census) or why_unprotected(job):
+    if not (job.versions.arithmetic <= FOURTH.arithmetic and studies.census) or why_unprotected(
+        job
+    ):
         return
-    why = (
-        "The job was made for release 0.3.0 or earlier, whose label protection hides neither a "
-        "missing label nor whether copies of a picture have the same labels. This hospital has "
-        "such studies. A job that is submitted with this release hides both."
-    )
-    census = studies.census()
-    if max(saved, *map(_saved_in, _histories(config))) * job.batch_size >= census.studies:
+    if job.versions.arithmetic <= SECOND.arithmetic:
+        census = studies.census()
+        is_exposed = any(census.missing) or bool(census.ranks)
+        why = (
+            "The job was made for release 0.3.0 or earlier, whose label protection hides neither a "
+            "missing label nor whether copies of a picture have the same labels. This hospital has "
+            "such studies. A job that is submitted with this release hides both."
+        )
+    else:
+        is_exposed = bool(studies.repeated)
+        why = (
+            "The job was made for release 0.5.0 or earlier, whose label protection gives a label "
+            f"out again for each copy of a study. This hospital has {studies.repeated:,} such "
+            "copies. A job that is submitted with this release trains on each study once."
+        )
+    if not is_exposed:
+        return
+    if max(saved, *map(_saved_in, _histories(config))) * job.batch_size >= studies.census().studies:
         return  # later epochs only repeat the answers of the first
-    if (any(census.missing) or census.ranks) and (refusal := _unless_accepted(why, config)):
+    if refusal := _unless_accepted(why, config):
         raise BadInputError(refusal)
 
 

@@ -77,6 +77,7 @@ class Studies:
     # For `orders.py`, unless the numbers say nothing of the studies, as those of synthetic ones.
     order: Indices | None = None  # the places to train on, by their marks. Not before 0.6.0.
     held_out_marks: Callable[[], list[bytes]] | None = None
+    repeated: int = 0  # how many places give a protected label out again, as before 0.6.0
 
     @property
     def noise_names(self) -> tuple[str, ...]:

@@ -136,7 +136,7 @@ def compare(
     if share:
         with writing(share, "wb", "--share") as file:
             file.write(shared)
-        say(f"Wrote {share}. Nothing has been sent: read the file before you pass it on.")
+        say(f"Wrote {share}. That file has not been sent: read it before you pass it on.")
 
 
 @app.command(rich_help_panel=PANEL)
