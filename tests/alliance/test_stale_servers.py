@@ -229,7 +229,8 @@ def test_a_failed_job_on_real_servers_is_evaluated_only_while_enough_say_so(tmp_
         keep_closed("trunk-0")
         assert "out of date: the job may have been retried" in status()
         assert "retried" in splitledger("evaluate", kits.kit(SITE), status=1).stderr
-        assert "snapshot 0" in splitledger("evaluate", kits.kit(SITE), "--snapshot", 0).stdout
+        alone = splitledger("evaluate", kits.kit(SITE), "--snapshot", 0, status=1)
+        assert "a second trunk server beside trunk-0" in alone.stderr
         keep_closed("trunk-1")
         assert "out of date" not in status()
         assert "snapshot 0" in splitledger("evaluate", kits.kit(SITE)).stdout

@@ -16,7 +16,7 @@ class Site:
         self.made, self.made_by_each_answer = list[int](), list[int]()
         self._fails_at = fails_once_at
         self.statistics_batches = 4
-        self.measurement = Measurement(self, self, self, b"state", 1, [2, 3, 4, 5, 6])
+        self.measurement = Measurement(self, self, self, None, b"state", 1, [2, 3, 4, 5, 6])
 
     def begin(self, state: bytes, batch: int) -> SimpleNamespace:
         self.made.append(batch)

@@ -221,7 +221,7 @@ def test_a_command_outlasts_the_change_to_the_network_after_a_long_wait(clock, m
             raise LinkError("the server has hung up")
         return "features"
 
-    monkeypatch.setattr(trunks, "now_s", lambda: clock.now_s)
+    monkeypatch.setattr("splitledger.hospital.opinions.now_s", lambda: clock.now_s)
     assert asyncio.run(trunks.OverTheWire._insist(mock.Mock(_servers=["trunk-0"]), request))
 
 

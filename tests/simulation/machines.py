@@ -148,6 +148,7 @@ class Machine:
         self.limits: Limits | None = None  # in a hospital's node file, from its next start on
         self.day_ahead_s = 0.0  # its time of day, less the world's time
         self.slip: Callable[[], Slip | None] = lambda: None  # in a server's next pass
+        self.forward_slip: Callable[[bytes], Slip | None] = lambda _: None  # as in `TrunkHashes`
         self.free_bytes = 1 << 40  # as its gauge reads
         self._alliance, self._world, self._oracle = alliance, alliance.world, alliance.oracle
         self._applied = 0  # how many times a hospital's weights have changed
@@ -172,6 +173,18 @@ class Machine:
         slips = chance.choices(kinds, k=chance.randint(1, 6))
         self.slip = lambda: slips.pop() if slips and chance.random() < 0.3 else None
         self._oracle.replay.faulty.add(self.name)
+        # It may be left alone, and could then not be caught making the same mistake twice.
+        forward, struck = ["features"] * 8, set[bytes]()
+        forward.insert(chance.randrange(3), "non-finite")
+
+        def forward_slip(right: bytes) -> Slip | None:
+            if not forward or right in struck or chance.random() > 0.3:
+                return None
+            struck.add(right)
+            self._world.seen["server erred in a pass that goes only forward"] += 1
+            return forward.pop(0)
+
+        self.forward_slip = forward_slip
 
     def start(self) -> None:
         if self.has_mirror:
@@ -313,7 +326,7 @@ class Machine:
             busy_share=lambda: self.busy_share,
         )
         model = TrunkHashes(alliance.overflows, functools.partial(self._oracle.began, process))
-        model.slip = lambda: self.slip()
+        model.slip, model.forward_slip = lambda: self.slip(), lambda right: self.forward_slip(right)
         hosts = {server: shape.host_of(server) for server in shape.job.servers}
         terms = replace(_TERMS, hosts=hosts, fewest_machines=1 if shape.is_trial else 2)
         server = TrunkServer(self.name, RUN, shape.job, terms, model, self.credits, ports)

@@ -218,6 +218,8 @@ class TrunkHashes:
     ) -> None:
         self._overflows, self._began = overflows, began
         self.slip: Callable[[], Slip | None] = lambda: None  # in the next pass
+        # Likewise in one that goes only forward. It is told the right result.
+        self.forward_slip: Callable[[bytes], Slip | None] = lambda _: None
 
     def room(self, size_bytes: int) -> None:
         return None
@@ -249,10 +251,15 @@ class TrunkHashes:
         return graph
 
     def measure(self, served: bytes, activations: Buffer, so_far: bytes) -> bytes:
-        return mix(served, _value(activations), so_far)
+        return self._or_wrong(mix(served, _value(activations), so_far))
 
     def infer(self, served: bytes, activations: Buffer, statistics: bytes = b"") -> bytes:
-        return self.forward(served + statistics, activations).features
+        return self._or_wrong(self.forward(served + statistics, activations).features)
+
+    def _or_wrong(self, result: bytes) -> bytes:
+        if (slip := self.forward_slip(result)) == "non-finite":
+            raise NonFiniteError
+        return result[::-1] if slip else result
 
     def add(
         self, total: bytes | None, gradients: list[tuple[float, bytes]], _: object = None

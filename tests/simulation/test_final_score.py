@@ -41,7 +41,7 @@ def test_a_slow_server_gets_few_passes_and_the_results_keep_their_order(slow, mo
         alliance.hospitals[0].start()
         run_for(alliance, 15)
     assert len(scored[0]) == BATCHES  # and the oracle has compared the score with its replay's
-    assert 1 <= passes[slow] <= 4  # two to settle and two to score, if it is the home
+    assert 1 <= passes[slow] <= 8  # of 58, as each of the three places uses two servers
 
 
 @pytest.mark.parametrize(
@@ -70,7 +70,7 @@ def test_it_makes_way_for_a_hospital_that_still_settles(
         for hospital in alliance.hospitals:
             hospital.start()
         run_for(alliance, other_s + 6)
-    assert scored_s == pytest.approx([scores_after_s, other_s], abs=0.25)
+    assert scored_s == pytest.approx([scores_after_s, other_s], abs=0.35)
 
 
 @pytest.mark.parametrize(

@@ -221,7 +221,7 @@ def test_a_wrong_pass_is_not_blamed_on_studies_that_have_not_changed(knows: bool
     with (
         trained() as (alliance, hospital, said),
         mock.patch.object(machines, "HospitalPorts", own_ports),
-        mock.patch.object(Recomputer, "saved_step", side_effect=other),
+        mock.patch.object(Recomputer, "_through", side_effect=other),
     ):
         restart(hospital, is_wiped=True)
         run_for(alliance, 1)

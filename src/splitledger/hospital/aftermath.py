@@ -79,7 +79,8 @@ def _is_on_disk(config: NodeConfig, part: Part) -> bool:
     files = {part_path(state, part.snapshot): part.digest}
     if isinstance(part, SettledPart):
         files[settlement_path(state, part.snapshot)] = part.settlement
-    if remade := remade_part(state, secret, part.snapshot, part.digest):
+    settlement = files.get(settlement_path(state, part.snapshot))
+    if remade := remade_part(state, secret, part.snapshot, part.digest, settlement):
         files = dict(zip(files, remade, strict=False))
     return files == {at: private_digest(secret, read_from_disk(at)) for at in files if at.exists()}
 

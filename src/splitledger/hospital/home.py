@@ -1,11 +1,10 @@
-"""A hospital's requests to its home server, which handles everything except steps.
+"""A hospital's requests to its home server, which handles everything except passes.
 
 Each request is tried until it works. When the home fails, `servers.py` picks another.
 """
 
 import asyncio
 import contextlib
-import functools
 import itertools
 import math
 from collections.abc import AsyncGenerator, Awaitable, Callable
@@ -23,16 +22,15 @@ from splitledger.config.timing import (
     timing,
 )
 from splitledger.errors import ClosedError, FatalError, RetiredError
-from splitledger.hospital.boundary import Boundary, MiscomputedError, NoRoomError, Parcel
-from splitledger.hospital.measuring import Measurement
+from splitledger.hospital.boundary import Boundary, NoRoomError
 from splitledger.hospital.servers import Servers
 from splitledger.protocol.entries import Join, Limit, Limited, NoScore, Part, Refuse, Score, Waive
 from splitledger.protocol.messages import Follow, News, Stranded
-from splitledger.protocol.models import NonFiniteError
 from splitledger.protocol.ports import DeclinedError, LinkError
 from splitledger.system.concurrency import Signal, Waits, now_s, race, stop
 
 T = TypeVar("T")
+Using = Callable[[str, Callable[[bytes | None], Awaitable[None]]], Awaitable[None]]  # `Measurement`
 
 
 class LostVersionError(FatalError):
@@ -160,19 +158,14 @@ class HomeServer:
         await self._until_settled(lambda server: self._boundary.propose(server, entry), is_settled)
 
     async def propose_measured(
-        self,
-        measurement: Measurement,
-        part_with: Callable[[bytes | None], Part],
-        is_settled: Callable[[], bool],
+        self, using: Using, part: Part, is_filed: Callable[[], bool]
     ) -> None:
         """Only a server that has measured the statistics can take the part that names them."""
 
         async def send(server: str) -> None:
-            await measurement.using(
-                server, lambda statistics: self._boundary.propose(server, part_with(statistics))
-            )
+            await using(server, lambda _: self._boundary.propose(server, part))
 
-        await self._until_settled(send, is_settled, "the trunk, to measure a snapshot's statistics")
+        await self._until_settled(send, is_filed, "the trunk, to measure a snapshot's statistics")
 
     async def _until_settled(
         self,
@@ -222,61 +215,21 @@ class HomeServer:
         what = "the ledger to accept an entry"
         await self.insist(what, lambda server: self._boundary.propose(server, entry))
 
-    async def infer(
-        self,
-        version: int,
-        activations: Parcel,
-        statistics: Measurement | bytes | None,
-        purpose: str = "score its held-out studies",
-        turn: int | None = None,
-    ) -> bytes:
-        """Returns the features, by statistics that are measured for the purpose or are filed."""
-
-        async def at(server: str) -> bytes:
-            infer = functools.partial(self._boundary.infer, server, version, activations)
-            if isinstance(statistics, Measurement):
-                return await statistics.using(server, infer)
-            return await infer(statistics)
-
-        return await self.insist(f"the trunk, to {purpose}", at, turn)
-
-    async def insist(
-        self, what: str, request: Callable[[str], Awaitable[T]], turn: int | None = None
-    ) -> T:
-        """Calls `request` with the home's name, or with that of the server whose `turn` it is.
-
-        Meanwhile the hospital waits for `what`.
-        """
-        miscomputing: set[str] = set()
+    async def insist(self, what: str, request: Callable[[str], Awaitable[T]]) -> T:
+        """Calls `request` with the home's name. Meanwhile the hospital waits for `what`."""
         with self._waits.on(what):
             while True:
-                server = self._servers.home if turn is None else self._servers.in_turn(turn)
                 try:
-                    return await request(server)
+                    return await request(server := self._servers.home)
                 except LinkError as error:
-                    _stop_if_hopeless(server, error)
-                    if isinstance(error, MiscomputedError):
-                        miscomputing.add(server)
-                        self._stop_if_confirmed(error, miscomputing)
+                    stop_if_hopeless(server, error)
                     self._servers.failed(server, error)
                     await asyncio.sleep(RETRY_SOON_S)
 
-    def _stop_if_confirmed(self, error: MiscomputedError, said_by: set[str]) -> None:
-        """One server's word is not enough, as the faulty machine may be that very server."""
-        if len(said_by) >= min(2, self._servers.count):
-            raise LostVersionError(
-                f"The trunk servers cannot make an old version of the trunk again, because {error} "
-                f"at {' and '.join(sorted(said_by))}. This hospital's studies are not the cause. "
-                "Tell the operator to check the memory and the processor of the server that made "
-                "the round. A hospital that has lost its weights needs a copy of its mirror or of "
-                "its state folder from after that round."
-            ) from None
 
-
-def _stop_if_hopeless(server: str, error: LinkError) -> None:
+def stop_if_hopeless(server: str, error: LinkError) -> None:
+    """Raises if the server has declined for a reason of the log's, which all servers share."""
     match error:
-        case DeclinedError(reason="non-finite"):
-            raise NonFiniteError
         case DeclinedError(reason="forbidden"):
             raise FatalError(
                 f"{server} does not know this hospital. Check its credentials and job."

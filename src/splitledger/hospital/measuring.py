@@ -2,7 +2,7 @@
 
 A few of its trained batches go forward through one version of the trunk, as in a step. The server
 keeps the statistics in its memory, and the hospital knows only their digest. So whatever uses them
-must go to the same server, and another server must first measure them anew, to the same bits.
+must go to a server that has measured them itself, and has come to the digest that is confirmed.
 """
 
 import asyncio
@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 from splitledger.hospital.boundary import Boundary, Parcel, begin_pass
+from splitledger.hospital.opinions import Opinions
 from splitledger.hospital.traffic import sending_for
 from splitledger.protocol.models import HospitalModel
 from splitledger.protocol.ports import DeclinedError, Workers
@@ -26,6 +27,7 @@ class Measurement:
     _model: HospitalModel
     _workers: Workers
     _boundary: Boundary
+    _opinions: Opinions
     _state: bytes
     _version: int
     _batches: list[int]
@@ -33,7 +35,24 @@ class Measurement:
     def __post_init__(self) -> None:
         self._batches = self._batches[-self._model.statistics_batches :]
         self._so_far: dict[str, list[bytes]] = {}  # by server, the digest after each batch
-        self._measuring = asyncio.Lock()  # as several passes may wait for the statistics at once
+        # Several passes may wait for the statistics at once.
+        self._measuring, self._confirming = asyncio.Lock(), asyncio.Lock()
+        self._confirmed: bytes | None = None
+
+    async def confirmed(self, is_logged: Callable[[bytes], bool] | None = None) -> bytes | None:
+        """Returns their digest. The first call has them measured until that is confirmed."""
+
+        async def measure_at(server: str) -> bytes:
+            if len(self._so_far.get(server, ())) == len(self._batches):  # it is asked again
+                del self._so_far[server]
+            return await self.using(server, lambda named: asyncio.sleep(0, named or b""))
+
+        async with self._confirming:
+            if self._batches and not self._confirmed:
+                self._confirmed = await self._opinions.confirmed(
+                    "measure its running statistics", measure_at, is_logged=is_logged
+                )
+        return self._confirmed
 
     async def using(self, server: str, use: Callable[[bytes | None], Awaitable[T]]) -> T:
         """Calls `use` with their digest. After a `LinkError` it can go on from where it was."""
@@ -42,10 +61,13 @@ class Measurement:
             async with self._measuring:
                 with sending_for("settling"):
                     await self._measure_the_rest(server, digests)
+            if self._confirmed and digests[-1] != self._confirmed:
+                raise DeclinedError("miscomputed")
             return await use(digests[-1] if digests else None)
         except DeclinedError as declined:
-            # The server has restarted, say. Another pass may have begun again already.
-            if declined.reason == "not-found" and self._so_far.get(server) is digests:
+            # The server has restarted, or has erred. Another pass may have begun again already.
+            are_lost = declined.reason in ("not-found", "miscomputed", "non-finite")
+            if are_lost and self._so_far.get(server) is digests:
                 del self._so_far[server]
             raise
 

@@ -38,11 +38,13 @@ from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.computing import Computing
 from splitledger.hospital.grants import Grants
 from splitledger.hospital.history import History
-from splitledger.hospital.home import HomeServer, LostVersionError, PrunedError
+from splitledger.hospital.home import HomeServer, LostVersionError, PrunedError, stop_if_hopeless
 from splitledger.hospital.limiting import Limiting
 from splitledger.hospital.measuring import Measurement
 from splitledger.hospital.mirror import Mirror
+from splitledger.hospital.opinions import Opinions
 from splitledger.hospital.overruns import Overruns
+from splitledger.hospital.passes import Inference
 from splitledger.hospital.places import Places
 from splitledger.hospital.rebuilding import Rebuilder, Recomputer
 from splitledger.hospital.refusals import Refusals
@@ -59,7 +61,7 @@ from splitledger.hospital.starts import (
 )
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import OtherStudiesError, Store, other_result
-from splitledger.hospital.wrong_steps import WrongSteps
+from splitledger.hospital.wrong_steps import go_past
 from splitledger.protocol.accounts import Batches, recount_problem
 from splitledger.protocol.entries import (
     Admitted,
@@ -199,13 +201,16 @@ class Hospital:
         self._attempts = Attempts(
             job, model, workers, store, computing, servers, grants, home, changed, waits
         )
-        recomputer = Recomputer(name, job, model, workers, boundary, home)
-        self._rebuilder = Rebuilder(in_flight, state, recomputer, waits, self._withdraw_waivers)
-        self._wrong_steps = WrongSteps(run, store, servers, recomputer, waits)
+        opinions = Opinions(servers, waits, stop_if_hopeless, lambda: not state.batches.left)
+        recomputer = Recomputer(name, job, model, workers, boundary, opinions)
+        self._rebuilder = Rebuilder(
+            in_flight, state, recomputer, store.is_gradient_of, waits, self._withdraw_waivers
+        )
         self._overruns = Overruns(job, state, recomputer)
         self._refusals = Refusals(changed, waits, self._overruns)
-        measuring = functools.partial(Measurement, model, workers, boundary)
-        settler = Settler(job, model, workers, home)
+        measuring = functools.partial(Measurement, model, workers, boundary, opinions)
+        inference = Inference(boundary, opinions)
+        settler = Settler(job, model, workers, inference)
         self._parts = OwnParts(
             name,
             ports.parts,
@@ -217,7 +222,7 @@ class Hospital:
             model,
             measuring,
             settler,
-            self._blame,
+            ports.require_unchanged,
         )
         disks = ports.mirror, ports.records, ports.parts
         self._mirror = Mirror(
@@ -242,6 +247,7 @@ class Hospital:
             changed,
             measuring,
             settler,
+            inference,
             ports.note_judged,
         )
 
@@ -569,8 +575,7 @@ class Hospital:
         state = self.state
         due = state.heard + len(news.items)
         state.addresses, self._trunk_version = news.addresses, news.version
-        self._ports.network.learn(news.addresses)
-        self._servers.heard(news.ready, news.together)
+        self._note_servers(news)
         self._servers.homes = news.homes
         self._servers.take_steps_from(news.unable)
         self._rebuilder.facts, self._scorer.others_settle = news.length, news.is_settling
@@ -583,6 +588,11 @@ class Hospital:
             self._rebuilder.end()
         self._changed.notify()
         return state.heard == due
+
+    def _note_servers(self, news: News) -> None:
+        self._ports.network.learn(news.addresses)
+        self._servers.heard(news.ready, news.together)
+        self._servers.note_voters(news.voters, news.together)
 
     async def _hear(self, items: Iterable[Item]) -> None:
         state, self._unheard = self.state, collections.deque(items)
@@ -711,31 +721,26 @@ class Hospital:
         if not (self._rebuilder.is_under_way or self._has_joined):
             await self._report_ahead()  # a rebuild is long, and may turn out to be impossible
         try:
-            again = await self._rebuilder.recompute(save, lost)
+            again = await self._in_attendance(self._rebuilder.recompute(save, lost))
         except (LostVersionError, DroppedError):
             await self._in_attendance(self._mirror.consult())
             await go_on_from_a_start(self._store, self._ports.records, self._home)
             raise
-        if self._wrong_steps.is_as_saved(save, again.gradient):
+        if self._store.is_gradient_of(save, again.gradient):
             return again.gradient
-        if self._has_inputs_of(save) and (
-            right := await self._wrong_steps.gradient_for(save, again)
-        ):
-            return right
+        if again.gradient and self._has_inputs_of(save):
+            go_past(save, self._run, self._store)
+            return again.gradient
         step, batch = save.step.id.text(self._run), save.step.batch
-        raise self._blame(f"Step {step} (batch {batch}), which {save.server} computed,", [batch])
+        self._ports.require_unchanged(batch)  # whose error names the study
+        what = f"Step {step} (batch {batch}), which {save.server} computed,"
+        raise other_result(what, self._ports.knows_its_studies())
 
     def _has_inputs_of(self, save: Save) -> bool:
         """Made-up studies have no digests, as they follow from the job."""
         if inputs := self._ports.inputs_of(save.step.batch):
             return self._store.are_inputs_of(save, inputs)
         return self._ports.knows_its_studies()
-
-    def _blame(self, what: str, batches: list[int]) -> FatalError:
-        """Returns the error for work on these batches that no longer gives the log's result."""
-        for batch in batches:
-            self._ports.require_unchanged(batch)  # whose error names the study
-        return other_result(what, self._ports.knows_its_studies())
 
     async def _settlement_in(self, filed: Filed) -> bytes | None:
         if not isinstance(filed.part, SettledPart):
@@ -774,12 +779,15 @@ class Hospital:
         return store.last_snapshot >= snapshot
 
     async def _in_attendance(self, wait: Coroutine[Any, Any, T]) -> T:
-        """The servers take a hospital that asks for no news to be absent, and would retire it."""
+        """Asks for news during a wait of the feed's, or the servers would retire it as absent.
+
+        The wait may also be for a server that has since been added or retired.
+        """
 
         async def keep_asking() -> T:
             while True:
                 await asyncio.sleep(NO_NEWS_S)
-                await self._home.news(self._vouched_follow())
+                self._note_servers(await self._home.news(self._vouched_follow()))
 
         return await race(wait, keep_asking())
 

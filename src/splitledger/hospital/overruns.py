@@ -57,8 +57,7 @@ class Overruns:
         """Raises `FatalError` if the lease is too short for this batch."""
         with contextlib.suppress(NonFiniteError, LostVersionError):
             state = self._state.states[-1]
-            trial = await self._recomputer.compute(batch, state, version, "time a pass")
-            self._judge(trial.took_s)
+            self._judge(await self._recomputer.time_a_pass(batch, state, version))
 
     def _judge(self, pass_s: float) -> None:
         lease_s, slow_s = self._longest_s, self._slow_passes_s

@@ -1,12 +1,41 @@
 """Makes the passes that go only forward, with which a hospital settles and scores its model."""
 
+import functools
 from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
 from typing import TypeVar
 
 from splitledger.config.job import Job
+from splitledger.hospital.boundary import Boundary, Parcel
+from splitledger.hospital.measuring import Measurement
+from splitledger.hospital.opinions import Opinions
 from splitledger.system.concurrency import every, now_s
 
 T = TypeVar("T")
+Statistics = Measurement | bytes | None  # that are measured for the purpose, or else are filed
+
+
+@dataclass
+class Inference:
+    _boundary: Boundary
+    opinions: Opinions
+
+    async def features(
+        self, purpose: str, version: int, activations: Parcel, statistics: Statistics, turn: int = 0
+    ) -> bytes:
+        """Returns the features, once they are confirmed. Every server is sent the same bytes."""
+        if isinstance(statistics, Measurement):
+            await statistics.confirmed()
+        work = functools.partial(self.unconfirmed, version, activations, statistics)
+        return await self.opinions.confirmed(purpose, work, turn)
+
+    async def unconfirmed(
+        self, version: int, activations: Parcel, statistics: Statistics, server: str
+    ) -> bytes:
+        infer = functools.partial(self._boundary.infer, server, version, activations)
+        if isinstance(statistics, Measurement):
+            return await statistics.using(server, infer)
+        return await infer(statistics)
 
 
 async def pass_each(

@@ -4,12 +4,14 @@ A step read weights that were up to `in_flight` of the hospital's own steps old.
 being recomputed, those after it whose weights are there already can be on their way too.
 
 They upload one after another, so that one goes up while another comes down. Each goes to the server
-whose turn it is for that checkpoint of the trunk. So no two servers make the same old version.
+whose turn it is for that checkpoint of the trunk. So no two servers make the same old version,
+unless the result is not the log's, and another server must confirm it (`opinions.py`).
 """
 
 import asyncio
 import contextlib
 import datetime
+import functools
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -17,8 +19,9 @@ from typing import NamedTuple
 from splitledger.config.job import Job
 from splitledger.config.timing import PROGRESS_EVERY_S
 from splitledger.hospital.boundary import Boundary, begin_pass
-from splitledger.hospital.home import HomeServer
 from splitledger.hospital.measuring import Measurement
+from splitledger.hospital.opinions import IrreproducibleError, Opinions
+from splitledger.hospital.passes import Inference
 from splitledger.hospital.settling import Settler
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.traffic import sending_for
@@ -36,7 +39,6 @@ class Recomputed(NamedTuple):
     gradient: bytes = b""
     said: ActivationGradient = ActivationGradient(0, b"")  # of the trunk's gradient
     took_s: float = 0.0  # from its grant on, as a lease is timed
-    server: str = ""
 
 
 @dataclass
@@ -48,57 +50,68 @@ class Recomputer:
     _model: HospitalModel
     _workers: Workers
     _boundary: Boundary
-    _home: HomeServer
+    _opinions: Opinions
 
-    async def saved_step(self, save: Save, state: bytes, later: int = 0) -> Recomputed:
-        """On the hospital's `state` and the trunk's version that the step read at the time.
-
-        It goes to the server that comes so much `later` than the one whose turn it is.
-        """
-        batch = save.step.batch
-        try:
-            with sending_for("rebuilding"):
-                return await self.compute(batch, state, save.version, "rebuild its weights", later)
-        except NonFiniteError:
-            return Recomputed()  # it was finite at the time, so this matches no digest
-
-    async def compute(
-        self, batch: int, state: bytes, version: int, purpose: str, later: int = 0
+    async def saved_step(
+        self,
+        save: Save,
+        state: bytes,
+        is_logged: Callable[[Recomputed], bool],
+        compared: Callable[[Recomputed], object] = lambda again: again.gradient,
     ) -> Recomputed:
+        """Computes a step on the hospital's `state` and the trunk's version that it read then.
+
+        The result is the log's, or else two servers have confirmed what is `compared` of it. It is
+        empty if it is not finite, or is another each time.
+        """
+        through = functools.partial(self._through, save.step.batch, state, save.version)
+        turn = save.version // CHECKPOINT_ROUNDS
+        with contextlib.suppress(NonFiniteError, IrreproducibleError), sending_for("rebuilding"):
+            return await self._opinions.confirmed(
+                "rebuild its weights", through, turn, is_logged=is_logged, compared=compared
+            )
+        return Recomputed()
+
+    async def time_a_pass(self, batch: int, state: bytes, version: int) -> float:
+        """Returns how long the pass takes, as a lease is timed. Nothing uses its numbers."""
+        through = functools.partial(self._through, batch, state, version)
+        trial = await self._opinions.confirmed("time a pass", through, is_logged=lambda _: True)
+        return trial.took_s
+
+    async def _through(self, batch: int, state: bytes, version: int, server: str) -> Recomputed:
         run, studies = self._workers.run, self._job.batch_studies(self._hospital, batch)
+        own, activations = await run(begin_pass, self._model, state, batch)
+        async with self._boundary.exchange(server, studies) as exchange:
+            await exchange.ask(Recompute(version, studies, backward=True))
+            granted_s = now_s()
+            await exchange.upload(activations)
+            feature_gradient = await run(own.turn, await exchange.features())
+            activation_gradient = await exchange.turn_back(feature_gradient)
+        gradient = await run(own.finish, activation_gradient)
+        return Recomputed(gradient, exchange.said, now_s() - granted_s)
 
-        async def through(server: str) -> Recomputed:
-            own, activations = await run(begin_pass, self._model, state, batch)
-            async with self._boundary.exchange(server, studies) as exchange:
-                await exchange.ask(Recompute(version, studies, backward=True))
-                granted_s = now_s()
-                await exchange.upload(activations)
-                feature_gradient = await run(own.turn, await exchange.features())
-                activation_gradient = await exchange.turn_back(feature_gradient)
-            gradient = await run(own.finish, activation_gradient)
-            return Recomputed(gradient, exchange.said, now_s() - granted_s, server)
-
-        turn = version // CHECKPOINT_ROUNDS + later
-        return await self._home.insist(f"the trunk, to {purpose}", through, turn)
-
-    async def statistics(self, state: bytes, version: int, batches: list[int]) -> bytes:
+    async def statistics(
+        self, state: bytes, version: int, batches: list[int], is_logged: Callable[[bytes], bool]
+    ) -> bytes:
         """The digest of the trunk's statistics, measured once more. Empty if none are finite."""
-        own = Measurement(self._model, self._workers, self._boundary, state, version, batches)
-
-        async def name(statistics: bytes | None) -> bytes:
-            return statistics or b""
-
+        ways = self._model, self._workers, self._boundary, self._opinions
         with contextlib.suppress(NonFiniteError):
-            return await self._home.insist("the trunk, to measure", lambda at: own.using(at, name))
+            return await Measurement(*ways, state, version, batches).confirmed(is_logged) or b""
         return b""
 
     async def settlement(
-        self, state: bytes, version: int, batches: list[int], statistics: bytes | None
+        self,
+        state: bytes,
+        version: int,
+        batches: list[int],
+        statistics: bytes | None,
+        is_logged: Callable[[bytes], bool],
     ) -> bytes:
         """Returns a snapshot's settlement, made once more. It is empty if it is not finite."""
-        settler = Settler(self._job, self._model, self._workers, self._home)
+        inference = Inference(self._boundary, self._opinions)
+        settle = Settler(self._job, self._model, self._workers, inference).settle_again
         with contextlib.suppress(NonFiniteError):
-            return await settler.settle(state, version, batches, statistics, has_the_link=True)
+            return await settle(state, version, batches, statistics, is_logged, has_the_link=True)
         return b""
 
 
@@ -107,6 +120,7 @@ class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
     _in_flight: int
     _state: HospitalState
     _recomputer: Recomputer
+    _is_gradient_of: Callable[[Save, bytes], bool]  # by the log
     _waits: Waits
     _keep_the_history: Callable[[], Awaitable[None]] | None = None  # from being pruned meanwhile
 
@@ -158,4 +172,7 @@ class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
     def _begin(self, save: Save) -> None:
         if save not in self._begun:
             state = self._state.state_after(save.private_version)
-            self._begun[save] = asyncio.create_task(self._recomputer.saved_step(save, state))
+            computing = self._recomputer.saved_step(
+                save, state, lambda again: self._is_gradient_of(save, again.gradient)
+            )
+            self._begun[save] = asyncio.create_task(computing)

@@ -24,8 +24,8 @@ from splitledger.config.timing import SETTLING_FIRST_S
 from splitledger.config.versions import FOURTH
 from splitledger.hospital.boundary import Parcel
 from splitledger.hospital.home import HomeServer, LostVersionError, PrunedError
-from splitledger.hospital.measuring import Measurement, Measuring
-from splitledger.hospital.passes import pass_each
+from splitledger.hospital.measuring import Measuring
+from splitledger.hospital.passes import Inference, Statistics, pass_each
 from splitledger.hospital.settling import Settler
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.store import Store
@@ -47,7 +47,7 @@ class _Model(NamedTuple):
     epochs: int
     version: int  # of the trunk
     state: bytes  # of the hospital
-    statistics: Measurement | bytes | None
+    statistics: Statistics
     settlement: bytes | None = None  # a snapshot's
     batches: list[int] | None = None  # to measure on, for weights that are in no snapshot
 
@@ -66,6 +66,7 @@ class Scorer:
     _changed: Signal
     _measuring: Measuring
     _settler: Settler
+    _inference: Inference
     _note_judged: Callable[[], bytes]
 
     def __post_init__(self) -> None:
@@ -210,7 +211,7 @@ class Scorer:
         run = self._workers.run
         activations = await run(self._model.held_out_activations, model.state, batch)
         parcel = await run(Parcel.of, activations)
-        turn = place if final else None
+        given = model.version, parcel, model.statistics, place if final else 0
         with sending_for("scoring"):
-            features = await self._home.infer(model.version, parcel, model.statistics, turn=turn)
+            features = await self._inference.features("score its held-out studies", *given)
         return await run(self._model.held_out_results, model.state, batch, features)

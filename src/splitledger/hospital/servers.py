@@ -38,6 +38,7 @@ class Servers:
         self._chance = chance
         self._ready: list[str] = []
         self._together: list[list[str]] = []
+        self._voters: list[str] = []  # as in `News`
         self._heard_s = -math.inf
         self._failed_s: dict[str, float] = {}
         self._unreached: set[str] = set()  # since they last answered
@@ -61,9 +62,12 @@ class Servers:
         return list(self._network.servers)
 
     @property
-    def count(self) -> int:
-        """How many take steps, or else are known. Some of the latter may have left the run."""
-        return len(self._ready or self.known)
+    def is_alone(self) -> bool:
+        """Whether the job has only one server that may compute. One that is down counts."""
+        return len(self._voters or self.known) == 1
+
+    def note_voters(self, voters: list[str], together: list[list[str]]) -> None:
+        self._voters, self._together = voters, together
 
     def heard(self, ready: list[str], together: list[list[str]]) -> None:
         if not self._ready:
@@ -135,10 +139,6 @@ class Servers:
         finally:
             self._is_trying, self._unreached = False, set()
 
-    def forget_failures(self) -> None:
-        """For a rebuild that needs another server. It takes in no news, which would do the same."""
-        self._failed_s.clear()
-
     def leave_home(self) -> None:
         """Though it has not failed."""
         self.home = self._any()
@@ -189,10 +189,30 @@ class Servers:
         if server == self._refuge and not redirect.takes_steps:
             self._refuge = ""
 
-    def in_turn(self, turn: int) -> str:
-        """Returns the trusted server that comes so many after the home, in a ring."""
-        servers = sorted(self._apart() or self._trusted()) or [self.home]
-        return servers[(bisect.bisect_left(servers, self.home) + turn) % len(servers)]
+    def to_ask(
+        self, count: int, turn: int, asked: Collection[str], heard: Collection[str]
+    ) -> list[str]:
+        """Returns up to `count` servers that are to do the same work, and are not `asked` yet.
+
+        The first of all is the trusted server that comes `turn` places after the home, in a ring.
+        The others are in other zones than those already `heard`, if a server there is in order.
+        """
+        ring = sorted(self._apart() or self._trusted()) or [self.home]
+        first = ring[(bisect.bisect_left(ring, self.home) + turn) % len(ring)]
+        voters = sorted(each for each in self.known if each in (self._voters or [each]))
+        trusted, chosen = self._trusted(), list[str]()
+
+        def rank(server: str) -> tuple[bool, float, bool]:
+            zone = next((some for some in self._together if server in some), [])
+            failed_s = self._last_failed_s(server) if self._has_failed(server) else -math.inf
+            return server not in trusted, failed_s, any(s in zone for s in (*heard, *chosen))
+
+        while len(chosen) < count and (left := [s for s in voters if s not in (*asked, *chosen)]):
+            least = min(map(rank, left))
+            best = [server for server in left if rank(server) == least]
+            spread = best[bisect.bisect_left(voters, first) % len(best)]
+            chosen.append(first if first in best else spread)
+        return chosen
 
     def beside_home(self) -> list[str]:
         """Returns all servers, in the order in which to ask them if the home's news is late."""

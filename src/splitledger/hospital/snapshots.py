@@ -5,7 +5,8 @@ digest to the ledger until its feed says that the part is filed. Training goes o
 
 Before it files, the hospital waits for the trunk's part. It has its own running statistics of the
 trunk measured on that, and settles its bottom and head on it (`learning/settling.py`). Both are
-filed with its part, so a complete snapshot has everyone's.
+filed with its part, so a complete snapshot has everyone's. Two servers have confirmed both, or else
+have both found that the model is not finite (`opinions.py`).
 
 A settlement is in a file of its own before it is filed. Whenever the feed says that one is filed,
 the hospital takes it into its state, from that file or by settling again. So every later checkpoint
@@ -13,6 +14,7 @@ has the settlement, and the mirror and a rebuild need no rule of their own.
 """
 
 import asyncio
+import contextlib
 import logging
 import math
 from collections.abc import Callable
@@ -21,7 +23,7 @@ from dataclasses import dataclass
 from splitledger.config.timing import SCRUB_S
 from splitledger.errors import FatalError
 from splitledger.hospital.home import HomeServer
-from splitledger.hospital.measuring import Measurement, Measuring
+from splitledger.hospital.measuring import Measuring
 from splitledger.hospital.settling import Settler
 from splitledger.hospital.store import CHECKED_AT_START, Store
 from splitledger.protocol.entries import TRUNK, DescribedPart, Filed, Marked, Part, SettledPart
@@ -45,7 +47,7 @@ class OwnParts:
     _model: HospitalModel
     _measuring: Measuring
     _settler: Settler
-    _blame: Callable[[str, list[int]], FatalError]  # for work on batches that gives another result
+    _require_unchanged: Callable[[int], None]  # raises if a study of this batch has changed
 
     def __post_init__(self) -> None:
         self._unkept: set[int] = set()  # snapshots whose checkpoint is yet to be durable
@@ -115,7 +117,10 @@ class OwnParts:
                 state.versions[part.snapshot] = filed.version
                 state.trunks[part.snapshot] = part.digest
         elif part.digest == state.parts[part.snapshot] or self._is_remade(part):
-            if self._is_remade(part):
+            filed_one = part.settlement if isinstance(part, SettledPart) else None
+            if self._is_remade(part) or (
+                settlement and self._store.digest(settlement) != filed_one
+            ):
                 state.remade[part.snapshot] = part.digest
             if settlement:
                 state.settlements[part.snapshot] = settlement
@@ -132,40 +137,39 @@ class OwnParts:
         return state.parted_at is not None and part.digest != state.parts[part.snapshot]
 
     async def settlement_in(self, part: SettledPart) -> bytes | None:
-        """Returns the settlement that the log names, or None if that cannot be made again."""
-        snapshot, digest = part.snapshot, self._store.digest
-        kept = await self._settlement_files.read(snapshot)
-        if kept and digest(kept) == part.settlement:
+        """Returns the settlement that the log names, or None if that cannot be made again.
+
+        An earlier release may have filed a wrong one. This then returns the right one, as training
+        reads neither.
+        """
+        snapshot, state = part.snapshot, self._store.state
+
+        def is_logged(settlement: bytes) -> bool:
+            return self._store.digest(settlement) == part.settlement
+
+        if (kept := await self._settlement_files.read(snapshot)) and is_logged(kept):
             return kept
-        if not (weights := await self.read(snapshot)):
+        again, batches = None, state.unmeasured.get(snapshot, [])
+        if weights := await self.read(snapshot):
+            on = state.versions[snapshot] if batches else 0, batches, part.statistics
+            with contextlib.suppress(NonFiniteError):
+                again = await self._settler.settle_again(
+                    weights, *on, is_logged, has_the_link=not state.batches.left
+                )
+        if not (again and is_logged(again)):
+            for batch in batches:
+                self._require_unchanged(batch)
+        if not again:
             log.warning("cannot settle its model of snapshot %d again", snapshot)
             return None
-        try:
-            again = await self._settle(snapshot, weights, part.statistics)
-        except NonFiniteError:
-            again = b""  # it was finite at the time, so this matches no digest
-        if digest(again) != part.settlement and not (again and self._is_remade(part)):
-            batches = self._store.state.unmeasured.get(snapshot, [])
-            raise self._blame(f"The settlement of snapshot {snapshot}", batches)
+        if not (is_logged(again) or self._is_remade(part)):
+            log.error(
+                "the settlement of snapshot %d was filed with a wrong number. The rebuild goes on "
+                "with the right one. Evaluate and export that snapshot again.",
+                snapshot,
+            )
         await self._settlement_files.write(snapshot, again)
         return again
-
-    async def _settle(
-        self, snapshot: int, weights: bytes, statistics: Measurement | bytes | None
-    ) -> bytes:
-        """While steps are left, it makes one pass at a time, so that they keep their leases."""
-        state = self._store.state
-        batches = state.unmeasured.get(snapshot, [])
-        # Statistics that are not filed yet are on one server only.
-        is_anywhere = snapshot == state.final_snapshot and not isinstance(statistics, Measurement)
-        return await self._settler.settle(
-            weights,
-            state.versions[snapshot] if batches else 0,
-            batches,
-            statistics,
-            has_the_link=not state.batches.left,
-            is_spread=is_anywhere,
-        )
 
     async def restore(self, snapshot: int) -> bool:
         """Writes a bad part again, if a checkpoint has its weights. Returns whether it is whole."""
@@ -213,31 +217,36 @@ class OwnParts:
 
     async def _file(self, snapshot: int) -> None:
         state, model = self._store.state, self._model
-        batches, measurement, settled = state.unmeasured.get(snapshot), None, None
-        inputs, self._filing_since_s = None, now_s()
-
-        def part_with(statistics: bytes | None) -> Part:
-            own = snapshot, self._hospital, state.incarnation, state.parts[snapshot], statistics
-            part = SettledPart(*own, settlement=settled) if settled else Part(*own)
-            if settled and inputs:
-                part = DescribedPart(*own, settlement=settled, inputs=inputs)
-            return self._store.signer.signed(part)
+        batches, measurement = state.unmeasured.get(snapshot, []), None
+        statistics = settled = inputs = None
+        self._filing_since_s = now_s()
 
         def is_filed() -> bool:
             return snapshot not in state.unfiled
 
         if (batches or model.settles) and (weights := await self.read(snapshot)):
-            inputs = model.inputs_to_tell(weights)
-            if batches and model.has_trunk_statistics:
-                measurement = self._measuring(weights, state.versions[snapshot], batches)
+            inputs, version = model.inputs_to_tell(weights), state.versions.get(snapshot, 0)
             try:
+                if batches and model.has_trunk_statistics:
+                    measurement = self._measuring(weights, version, batches)
+                    statistics = await measurement.confirmed()
                 if model.settles:
-                    settlement = await self._settle(snapshot, weights, measurement)
+                    # While steps are left, it makes one pass at a time, so they keep their leases.
+                    settlement = await self._settler.settle(
+                        *(weights, version, batches, measurement),
+                        has_the_link=not state.batches.left,
+                        is_spread=snapshot == state.final_snapshot and not measurement,
+                    )
                     await self._settlement_files.write(snapshot, settlement)
                     settled = self._store.digest(settlement)
-                if measurement:
-                    await self._home.propose_measured(measurement, part_with, is_filed)
             except NonFiniteError:
                 log.warning("cannot use snapshot %d, whose outputs are not finite", snapshot)
-                settled = None
-        await self._home.propose(part_with(None), is_filed)
+                statistics = None
+        own = snapshot, self._hospital, state.incarnation, state.parts[snapshot], statistics
+        part = SettledPart(*own, settlement=settled) if settled else Part(*own)
+        if settled and inputs:
+            part = DescribedPart(*own, settlement=settled, inputs=inputs)
+        part = self._store.signer.signed(part)
+        if measurement and statistics:
+            await self._home.propose_measured(measurement.using, part, is_filed)
+        await self._home.propose(part, is_filed)

@@ -103,7 +103,9 @@ class Estimate:
         rounds_bytes = for_rounds(self._weights_bytes)
         rounds_bytes += beside_the_rounds(sizes_of(job)) - beside_the_rounds(TrunkSizes(0, 0, 0))
         if job.epochs > 1 and self._weights_bytes <= SMALL_BYTES:
-            scorers = min(SCORERS_KEPT, math.ceil(len(job.hospitals) / job.trunk_servers))
+            scorers = min(
+                SCORERS_KEPT, job.epochs * math.ceil(2 * len(job.hospitals) / job.trunk_servers)
+            )
             rounds_bytes += (LATELY_KEPT + scorers) * self._weights_bytes
         _, fork_server_bytes = self._start
         counted_bytes = _SERVER_BYTES + fork_server_bytes + held_bytes + rounds_bytes

@@ -1,7 +1,8 @@
 """Predicts all that a hospital sends in a job without faults, and how long a link takes for it.
 
 Beside its steps, a hospital sends batches forward to measure the trunk's statistics and to settle
-its model, and its held-out studies to score it. For a small hospital, those are most of its bytes.
+its model, and its held-out studies to score it. Two servers compute each of those passes. For a
+small hospital, they are most of its bytes.
 journal/counting-bytes.md compares the predictions with real runs.
 """
 
@@ -22,6 +23,7 @@ Counts = dict[str, tuple[int, int]]  # of each hospital's training and held-out 
 
 _STEP_CONTROL_BYTES, _PASS_CONTROL_BYTES = 250, 20
 _TRIAL_STUDIES = 2
+_OPINIONS = 2  # of each pass that goes only forward
 
 
 class StudyBytes(NamedTuple):
@@ -33,7 +35,7 @@ class StudyBytes(NamedTuple):
 
 
 class Forward(NamedTuple):
-    """Counts the batches of one hospital that go only forward."""
+    """Counts the passes of one hospital that go only forward."""
 
     measuring: int
     settling: int
@@ -57,9 +59,9 @@ class Sending:
         measured = min(last, statistics_batches(job)) if self.has_statistics else 0
         settled = (min(last, most_batches(network, job, fits)) for fits in (True, False))
         return Forward(
-            (snapshots + own_ends) * measured,
-            snapshots * next(settled) + own_ends * next(settled),
-            scores * math.ceil(self._held_out(hospital) / job.batch_size),
+            _OPINIONS * (snapshots + own_ends) * measured,
+            _OPINIONS * (snapshots * next(settled) + own_ends * next(settled)),
+            _OPINIONS * scores * math.ceil(self._held_out(hospital) / job.batch_size),
         )
 
     def by_purpose(self, hospital: str, study: StudyBytes) -> dict[str, int]:
@@ -82,7 +84,7 @@ class Sending:
         return {
             "training": job.epochs * (last_bytes(batches) + studies * study.features),
             "settling": (forward.measuring + forward.settling) * last_bytes(last) // last,
-            "scoring": job.epochs * self._held_out(hospital) * study.whole,
+            "scoring": _OPINIONS * job.epochs * self._held_out(hospital) * study.whole,
             "control": job.steps_of(hospital) * _STEP_CONTROL_BYTES + passes * _PASS_CONTROL_BYTES,
         }
 

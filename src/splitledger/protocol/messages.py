@@ -254,6 +254,7 @@ class News(Tagged, frozen=True):
     homes: list[str] = []  # the servers at which this hospital is to run its steps: see `homes.py`
     is_settling: bool = False  # the final snapshot is marked, and still lacks somebody's part
     limit: Limit = Limit()  # this hospital's, as the log has it by now
+    voters: list[str] = []  # the servers whose results count, also those that are down
 
 
 class AskSnapshots(Tagged, frozen=True):
@@ -273,6 +274,9 @@ class Snapshots(Tagged, frozen=True):
     keepers: list[str] = []  # as in `Status`
     is_closed: bool = False  # so the log takes no more, and nothing need be sent for it
     is_short: bool = False  # the server knows that the job's log has more than its own copy
+    voters: list[str] = []  # these three are as in `News`
+    addresses: dict[str, Address] = {}
+    together: list[list[str]] = []
 
 
 # Between trunk servers.

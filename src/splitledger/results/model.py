@@ -279,16 +279,15 @@ def _as_noted(
 
 
 def _as_remade(config: NodeConfig, secret: bytes, chosen: Chosen) -> Chosen:
-    """Puts the hospital's own digests in, if it has rebuilt that part past a wrong step."""
+    """Puts the hospital's own digests in, if it has rebuilt that part past a wrong number."""
     name, (number, snapshot) = config.name, chosen
-    filed = snapshot.parts.get(name)
-    if not (remade := filed and remade_part(Path(config.state), secret, number, filed)):
+    filed, settled = snapshot.parts.get(name), snapshot.settlements.get(name)
+    if not (remade := filed and remade_part(Path(config.state), secret, number, filed, settled)):
         return chosen
     _log.warning(
-        "Warning: %s has rebuilt its part of snapshot %d past a step that was saved wrongly, so "
-        "the weights differ from those that it filed.",
-        name,
-        number,
+        "Warning: %s has rebuilt its part of snapshot %d past a %s that was saved wrongly, so "
+        "the model differs from the one that it filed.",
+        *(name, number, "settlement" if remade.part == filed else "step"),
     )
     parts = snapshot.parts | {name: remade.part}
     settlements = snapshot.settlements | ({name: remade.settlement} if remade.settlement else {})

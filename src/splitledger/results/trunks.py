@@ -1,12 +1,13 @@
 """The two ways to the log and to a snapshot's trunk.
 
 A hospital asks a trunk server, and its scans meet the trunk as held-out ones do, through its
-boundary. Where a run on one machine has stopped, all the disks are at hand, so the trunk is read
-from there and nothing is sent.
+boundary, at two servers. Where a run on one machine has stopped, all the disks are at hand, so the
+trunk is read from there and nothing is sent.
 """
 
 import asyncio
 import contextlib
+import functools
 import logging
 import random
 from collections.abc import Awaitable, Callable
@@ -19,25 +20,28 @@ from splitledger.audit.snapshots import load_part
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
-from splitledger.config.timing import OPENING_S, RETRY_S
+from splitledger.config.timing import RETRY_S
 from splitledger.errors import BadInputError, FatalError, PendingError
 from splitledger.hospital.boundary import Boundary, Parcel
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.gate import Gate
+from splitledger.hospital.opinions import Opinions, Patience
+from splitledger.hospital.passes import Inference
+from splitledger.hospital.servers import Servers
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
 from splitledger.learning import own_statistics
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import TRUNK, Begin, Evaluation
 from splitledger.protocol.messages import Snapshots
-from splitledger.protocol.models import Cut, NonFiniteError
+from splitledger.protocol.models import Cut
 from splitledger.protocol.ports import DeclinedError, LinkError
 from splitledger.protocol.retries import doubt_about_closed
 from splitledger.protocol.snapshots import Snapshot, Standing, default_snapshot
 from splitledger.storage.files import files_in, part_path
 from splitledger.storage.records import records_path
-from splitledger.system.concurrency import Waits, every, now_s
-from splitledger.transport.network import OpeningError, TlsNetwork
+from splitledger.system.concurrency import Waits, every
+from splitledger.transport.network import TlsNetwork
 
 log = logging.getLogger(__name__)
 
@@ -101,6 +105,7 @@ class OverTheWire:
         self._hospital, self._state = config.name, Path(config.state)
         self._servers = random.sample(links.servers, len(links.servers))
         self.may_change_best = False  # when the log was last read
+        self._told = Snapshots(None, [])  # likewise
 
     async def read_log(self, number: int | None = None) -> tuple[Begin | None, list[Snapshot]]:
         """Returns the furthest list of snapshots, or any that has all of snapshot `number`.
@@ -146,28 +151,24 @@ class OverTheWire:
                 _require_current(answers, self._servers)
         if number is None:
             default_snapshot(told.snapshots, _standing_in(told))
-        self.may_change_best = told.may_change_best
+        self._told, self.may_change_best = told, told.may_change_best
         return told.terms, told.snapshots
 
     async def features(self, chosen: Chosen, activations: memoryview) -> bytes:
         parcel, version = Parcel.of(activations), chosen.snapshot.version
         statistics = chosen.snapshot.statistics.get(self._hospital)
         assert version is not None
+        return await self._inference.features("score these studies", version, parcel, statistics)
 
-        async def infer(server: str) -> bytes:
-            try:
-                return await self._boundary.infer(server, version, parcel, statistics)
-            except DeclinedError as error:
-                if error.reason == "non-finite":
-                    raise NonFiniteError from None
-                if error.reason == "fenced":
-                    raise FatalError(
-                        "This hospital has been retired, so the trunk no longer serves it. "
-                        "Ask the operator for the trunk, and give it to `export --trunk`."
-                    ) from None
-                raise
-
-        return await self._insist(infer)
+    @functools.cached_property
+    def _inference(self) -> Inference:
+        """It begins with the server that has told of the log, and avoids any that fails."""
+        self._links.learn(self._told.addresses)
+        servers = Servers(self._links, random.Random())
+        servers.note_voters(self._told.voters, self._told.together)
+        servers.home, patience_s = self._servers[0], (_PATIENCE_S, _PATIENCE_S)
+        opinions = Opinions(servers, Waits(), _stop_if_retired, lambda: True, patience_s)
+        return Inference(self._boundary, opinions)
 
     async def share(self, own: Evaluation) -> list[Evaluation]:
         """Puts it in the log, and returns the other hospitals' of the same snapshot."""
@@ -200,22 +201,27 @@ class OverTheWire:
 
     async def _insist(self, request: Callable[[str], Awaitable[T]]) -> T:
         """Unlike a node it gives up, as someone is waiting. It stays with a server that answers."""
-        deadline_s, latest_s, tries = now_s() + _PATIENCE_S, now_s() + 2 * OPENING_S, 0
-        while (tries := tries + 1) <= len(self._servers) or now_s() < deadline_s:
+        patience, tries = Patience(), 0
+        while not (tries and patience.is_over(_PATIENCE_S)) or tries < len(self._servers):
+            tries += 1
             try:
                 return await request(self._servers[0])
             except LinkError as error:
-                if tries == 1:  # which may have waited long for a closed job to open
-                    deadline_s = now_s() + _PATIENCE_S
-                is_starting = isinstance(error, DeclinedError) and error.reason == "starting"
-                if is_starting or isinstance(error, OpeningError):  # it may wait for its place
-                    deadline_s = latest_s
+                patience.note(error)
                 self._servers.append(self._servers.pop(0))
                 await asyncio.sleep(0.1)
         needed = self._links.trust.obstacle or "a trunk server that is ready"
         raise NoServerError(
             f"This command needs {needed}. `splitledger preflight KIT` tests the connections."
         )
+
+
+def _stop_if_retired(_: str, error: LinkError) -> None:
+    if isinstance(error, DeclinedError) and error.reason == "fenced":
+        raise FatalError(
+            "This hospital has been retired, so the trunk no longer serves it. "
+            "Ask the operator for the trunk, and give it to `export --trunk`."
+        ) from None
 
 
 def _snapshots_heard(state: Path) -> tuple[int, Path]:

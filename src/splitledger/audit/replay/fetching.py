@@ -11,6 +11,7 @@ from splitledger.audit.replay.tasks import (
     RemoteStatistics,
 )
 from splitledger.audit.sources.source import Source
+from splitledger.hospital.rebuilding import Recomputed
 from splitledger.hospital.state import HospitalState
 from splitledger.node.process import ThreadWorkers
 from splitledger.protocol.entries import Save, encode
@@ -35,23 +36,27 @@ class Fetcher:
     async def fetch(self, task: Fetching, needed: list[bytes]) -> Made:
         if isinstance(task, RemotePass):
             return await self._through_a_server(task.save, *needed)
-        if isinstance(task, RemoteStatistics):
-            assert self._recomputer
-            if self._has_differed:
-                return [b""], [b""]
-            return [await self._recomputer.statistics(needed[0], task.version, task.batches)], [b""]
-        if isinstance(task, RemoteSettle):
-            assert self._recomputer and self._source.feed
-            if self._has_differed:
-                return [b""], [b""]
-            on = task.version, task.batches, task.statistics
-            settlement = await self._recomputer.settlement(needed[0], *on)
-            return [private_digest(self._source.feed.secret, settlement)], [b""]
+        if isinstance(task, RemoteStatistics | RemoteSettle):
+            return [b"" if self._has_differed else await self._of_a_snapshot(task, *needed)], [b""]
         if task.blob:
             value = await self._thread.run(self._source.fetch, task.blob)
             return [digest(value)], [value]
         secret, states = secret_of(self._source.folder, task.party), self._starts[task.party].states
         return [private_digest(secret, state) for state in states], states
+
+    async def _of_a_snapshot(self, task: RemoteStatistics | RemoteSettle, state: bytes) -> bytes:
+        """Returns the digest of the statistics or of the settlement."""
+        feed, snapshots = self._source.feed, self._source.log.state.snapshots
+        assert feed and self._recomputer
+        name, on = feed.config.name, (state, task.version, task.batches)
+        if isinstance(task, RemoteStatistics):
+            filed = [each.statistics.get(name) for each in snapshots]
+            return await self._recomputer.statistics(*on, filed.__contains__)
+        filed = [each.settlements.get(name) for each in snapshots]
+        settlement = await self._recomputer.settlement(
+            *on, task.statistics, lambda again: private_digest(feed.secret, again) in filed
+        )
+        return private_digest(feed.secret, settlement)
 
     async def _through_a_server(self, save: Save, state: bytes) -> Made:
         """Once a step differs or is forged, nothing is sent: it might never have left before."""
@@ -60,9 +65,20 @@ class Fetcher:
         self._has_differed |= not Signer(feed.secret, self._source.log.run).has_signed(save)
         if self._has_differed:
             return [b""] * 3, [b""] * 3
-        gradient, said, *_ = await self._recomputer.saved_step(save, state)
         step = step_name(self._source.log.run, save.step)
-        own = of_the_gradient(vote_digest(feed.secret, step, gradient, save.private_digest))
-        digests = [own, said.trunk_digest, digest(encode(said.gradient_norm))]
-        self._has_differed |= own != of_the_gradient(save.private_digest)
-        return digests, [gradient, b"", b""]
+        logged = _digests(save.private_digest, save.trunk_digest, save.gradient_norm)
+
+        def digests_of(again: Recomputed) -> list[bytes]:
+            own = vote_digest(feed.secret, step, again.gradient, save.private_digest)
+            return _digests(own, again.said.trunk_digest, again.said.gradient_norm)
+
+        again = await self._recomputer.saved_step(
+            save, state, lambda again: digests_of(again) == logged, digests_of
+        )
+        digests = digests_of(again)
+        self._has_differed |= digests[0] != logged[0]
+        return digests, [again.gradient, b"", b""]
+
+
+def _digests(own: bytes, trunks: bytes, norm: float) -> list[bytes]:
+    return [of_the_gradient(own), trunks, digest(encode(norm))]

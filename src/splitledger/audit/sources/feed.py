@@ -5,6 +5,7 @@ A check sends what a rebuild sends and no more, through the same boundary, and c
 
 import asyncio
 import contextlib
+import math
 import random
 from pathlib import Path
 
@@ -19,17 +20,20 @@ from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.dropping import gather_lists
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.gate import Gate
-from splitledger.hospital.home import HomeServer
+from splitledger.hospital.home import stop_if_hopeless
+from splitledger.hospital.opinions import Opinions
 from splitledger.hospital.rebuilding import Recomputer
 from splitledger.hospital.servers import Servers
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.node.process import ThreadWorkers
+from splitledger.protocol.messages import News
 from splitledger.protocol.ports import LinkError
-from splitledger.system.concurrency import Signal, Waits
+from splitledger.system.concurrency import Waits
 from splitledger.transport.network import TlsNetwork
 
 _TELLERS = 2  # a feed is not signed, so it is heard from this many servers
+_PATIENCE_S = 30.0  # for a second server, if a pass has not given the log's result
 
 
 class Feed(contextlib.ExitStack):
@@ -46,6 +50,7 @@ class Feed(contextlib.ExitStack):
         self.run = self.enter_context(asyncio.Runner()).run
         egress = EgressFile.in_turn(config.checks_egress_path, self.secret)
         self.network = network = TlsNetwork.of(config, credentials)
+        self._last_news = News([], False, [])
         self.callback(egress.close)
         self.callback(network.close)
         guarded, policy = self._gate.guarding(egress, Waits()), self._gate.policy
@@ -56,9 +61,11 @@ class Feed(contextlib.ExitStack):
     def recomputer(self, job: Job) -> Recomputer:
         """`job` is the log's, which has this hospital's own count of studies."""
         self._gate.require(with_labels=True)  # as a step's gradients leave again
-        home = HomeServer(self.boundary, Servers(self.network, random.Random()), Signal(), Waits())
+        servers, patience_s = Servers(self.network, random.Random()), (math.inf, _PATIENCE_S)
+        servers.note_voters(self._last_news.voters, self._last_news.together)
+        opinions = Opinions(servers, Waits(), stop_if_hopeless, lambda: True, patience_s)
         passes = ThreadWorkers(self.config.threads, "passes")
-        return Recomputer(self.config.name, job, self.model, passes, self.boundary, home)
+        return Recomputer(self.config.name, job, self.model, passes, self.boundary, opinions)
 
     def read_log(self, findings: Findings) -> Log:
         """As far as the feed shows it."""
@@ -101,7 +108,7 @@ class Feed(contextlib.ExitStack):
     async def _follow(self, server: str, telling: Telling, length: int) -> None:
         is_wanted = True
         while is_wanted:
-            news = await self.boundary.follow(server, telling.follow)
+            self._last_news = news = await self.boundary.follow(server, telling.follow)
             self.network.learn(news.addresses)
             for item in news.items[: length - len(telling.items) if length else None]:
                 telling.hear(item)

@@ -43,8 +43,10 @@ def check_parts(
             findings.lack(f"{what} is missing", log.state.finished and not is_running)
         elif data is None:
             findings.lag(f"{what} is missing", log.is_settled)
-        elif party != TRUNK and _is_remade(folder, node, number, expected, data):
-            why = "it was rebuilt past a step that was saved wrongly, and so differs from the log"
+        elif party != TRUNK and (wrong := _remade_past(folder, log, node, number, data)):
+            why = (
+                f"it was rebuilt past a {wrong} that was saved wrongly, and so differs from the log"
+            )
             findings.unchecked.append(f"{what} because {why}")
             continue
         elif (found := part_digest(folder, node, data)) not in filed:
@@ -64,9 +66,17 @@ def check_parts(
                 findings.problems.append(f"{what} does not have the digest in the log")
 
 
-def _is_remade(folder: RunFolder, name: str, snapshot: int, filed: bytes, data: bytes) -> bool:
-    remade = remade_part(folder.state(name), disks.secret_of(folder, name), snapshot, filed)
-    return remade is not None and remade.part == part_digest(folder, name, data)
+def _remade_past(folder: RunFolder, log: Log, name: str, number: int, data: bytes) -> str | None:
+    """Returns what was wrong, if the hospital's checkpoint vouches for this part and settlement."""
+    snapshot, state = log.state.snapshots[number], folder.state(name)
+    filed = snapshot.parts[name], snapshot.settlements.get(name)
+    if not (remade := remade_part(state, disks.secret_of(folder, name), number, *filed)):
+        return None
+    settlement = disks.read_file(settlement_path(state, number))
+    own = part_digest(folder, name, data), part_digest(folder, name, settlement or b"")
+    if remade.part != own[0] or remade.settlement not in (b"", own[1]):
+        return None
+    return "settlement" if remade.part == filed[0] else "step"
 
 
 def _note_skipped(state: bytes, snapshot: int, findings: Findings) -> None:

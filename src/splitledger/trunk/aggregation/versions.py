@@ -34,7 +34,8 @@ from splitledger.trunk.replicas.placement import Replicas, holder_of, patience_s
 
 FAN_OUT = 4
 _LARGE_FAN_OUT = 2  # as such a version takes its time in bytes, and not in hops
-SCORERS_KEPT = 8
+SCORERS_KEPT = 16  # versions. Each hospital scores at two servers.
+_KEPT_FOR_EACH = 3  # hospital, which may settle a snapshot while it scores an epoch and predicts
 LATELY_KEPT = 5  # versions before the newest. A step has seldom read an older one when it is saved.
 _OFFERS_KEPT = 2
 _WORTH_A_THREAD_BYTES = 2 << 20  # less is copied and hashed in about a millisecond
@@ -84,7 +85,7 @@ class Versions:
         self._to_spread: dict[str, tuple[Version, Buffer]] = {}  # the latest, for each child
         self._offered = Signal()
         self._lately = collections.deque[Served](maxlen=1 + LATELY_KEPT)
-        self._scored_on: dict[str, Served] = {}  # by a few hospitals, likewise
+        self._scored_on: list[tuple[str, Served]] = []  # by a few hospitals, the last used last
         # A pass that holds memory does not queue behind those that have yet to ask for any.
         self._preparing, self._serving = asyncio.Lock(), asyncio.Lock()
         self._longest_turn_s = REMAKE_S
@@ -267,18 +268,22 @@ class Versions:
         return served.weights if served else None
 
     async def to_score_on(self, hospital: str, version: int) -> Served:
-        """A hospital asks for one version batch after batch, while the others ask for theirs.
+        """Returns a version for passes that go only forward, and keeps it for the next ones.
 
-        Making theirs would push its state out of memory, and each batch would cost many rounds.
+        A hospital asks for it batch after batch, while other versions are asked for too. Making
+        those would push its state out of memory, and each batch would cost many rounds.
         """
         served = await self._set_aside(self._at_hand(version) or await self.served_at(version))
-        self._scored_on.pop(hospital, None)
-        own = ((hospital, each) for each in _on_disk(served))
-        self._scored_on = dict([*self._scored_on.items(), *own][-SCORERS_KEPT:])
+        others = [each for each in self._scored_on if each[0] != hospital]
+        own = [
+            each for name, each in self._scored_on if name == hospital and each.version != version
+        ]
+        kept = [(hospital, each) for each in (own + _on_disk(served))[-_KEPT_FOR_EACH:]]
+        self._scored_on = (others + kept)[-SCORERS_KEPT:]
         return served
 
     def _at_hand(self, version: int) -> Served | None:
-        at_hand = (*self._lately, *self._scored_on.values())
+        at_hand = (*self._lately, *(served for _, served in self._scored_on))
         return next((each for each in at_hand if each.version == version), None)
 
     async def _in_turn(

@@ -82,7 +82,11 @@ class Feeds:
             homes=self._peers.plan.homes.get(hospital, []),
             is_settling=state.is_trained and not state.finished,
             limit=state.limit_of(hospital),
+            voters=self._voters(),
         )
+
+    def _voters(self) -> list[str]:
+        return [each for each in self._peers.holders if not self._peers.is_outvoted(each)]
 
     async def snapshots(self, hospital: str) -> Snapshots:
         state = self._archive.state
@@ -98,6 +102,9 @@ class Feeds:
             keepers=keepers,
             is_closed=self._reader.has_closed_log,
             is_short=not is_current and bool(self._reader.lacks),
+            voters=self._voters(),
+            addresses=state.roster.addresses,
+            together=state.roster.machines.shared(),
         )
         await self._until_written(state.position)
         return told

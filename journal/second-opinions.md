@@ -1,0 +1,48 @@
+# Second opinions
+
+**The problem.** [Steps and rounds are checked](faulty-servers.md), but all else that a hospital got from the trunk rested on one server's word. An independent test
+made one server err once, and so [lost a final model](bugs/one-nan-lost-a-final-model.md), [stopped every rebuild](bugs/a-wrong-settlement-stopped-every-rebuild.md),
+[spoilt the statistics](bugs/one-wrong-number-spoilt-the-statistics.md) and [got wrong predictions](bugs/predict-gave-a-faulty-servers-numbers.md). The hospital had
+two rules of its own for asking again, one for wrong steps and one for versions that cannot be made. Both counted the servers that were ready.
+
+**The decision.** One loop, in `hospital/opinions.py`, replaces both rules and serves every pass that is no step. A result counts once the log has it, or two
+servers have given it, or the job's only server has given it twice. "Not finite" is a result too.
+
+## The options
+
+None of those that lost was built.
+
+| Option | Why not |
+|---|---|
+| Check a sample, as for steps | One wrong pass spoils a whole settlement, or a patient's prediction. |
+| The first server passes the activations to a witness | That spares the hospital's link, but the witness inherits whatever the first server has spoilt, and the verdict comes back through the suspect. |
+| Compare whole settlements | The bottom would run twice, and a difference would cost 32 further passes. |
+| Leave the scores of a hospital's own epochs unchecked | They choose nothing, but they are shared and plotted, and it would be a second way to score. |
+| **The hospital sends the same bytes to two servers** | Chosen. The bottom runs once, and a difference costs one pass. |
+
+A rebuild does compare whole settlements, as the log has only that digest. It so needs one server while nothing differs, and gets past a faulty server even if there
+are only two. Statistics are compared by their last digest, as each pass builds on the one before.
+
+## Few servers, and absent ones
+
+| The job has | What happens |
+|---|---|
+| One server | It computes each pass twice. That finds a fault that passes, and none that lasts. |
+| Two, which differ | Both are asked again, after pauses that double up to a minute. A node says what it waits for, and a command gives up after 10 s. |
+| Several, of which one answers | A node waits, and a command gives up. Retiring the others ends the wait. |
+| Two that never repeat themselves | One faulty server cannot explain that, so the hospital stops and names the network's randomness as a cause. |
+
+The third row costs availability: release 0.5.0 would `evaluate` a named snapshot at a lone survivor. We considered going on with a warning, but that is just when
+a wrong number would reach a patient. An exported model needs no server.
+
+A hospital avoids a server that differs, and names it in its log. It does not have that server outvoted, as a hostile hospital could then outvote all but two.
+
+## Privacy
+
+The second server is sent the very same activations as the first, so the servers together learn nothing new. One server alone sees twice its former share of the
+settling and held-out batches. The promises never relied on that share, as any server may be sent any batch. Forward passes carry no gradient, and so no label.
+A step that is rebuilt goes to a second server only if the first has not given the log's result. Each pass has its own lines in the egress record, under its purpose.
+
+## What it costs
+
+Settling and scoring send exactly twice the bytes, and `splitledger cuts` and the predicted times count that. Training sends what it did.
