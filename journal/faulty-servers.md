@@ -113,7 +113,6 @@ and were 60% done. The one with the wrong pass was past that step.
 ## What is left
 
 - A verdict holds for one job. The next job gives that server up to 64 steps before it is caught again, unless the operator has removed it.
-- A new job [cannot start from a rebuilt part](bugs/a-rebuilt-model-cannot-be-started-from.md), as its plan names the log's digest.
 - A part that has rotted cannot be made again past a wrong step. It counts as lost, and the hospital trains on.
 - Scoring, settling and running statistics were not checked at first. They now get [a second opinion](second-opinions.md).
 - A coordinator that twice fails to make a logged round again, before any vote, stops with its own message and is not outvoted.

@@ -349,12 +349,7 @@ def test_an_empty_record_never_replaces_the_mirrors(node: Lonely, has_joined: bo
         )
 
 
-REMADE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A plan has the log's digest."
-)
-
-
-@pytest.mark.parametrize("weights", [b"part", pytest.param(b"remade", marks=REMADE)])
+@pytest.mark.parametrize("weights", [b"part", b"remade"])
 def test_a_job_starts_from_a_part_that_was_rebuilt_past_a_wrong_step(node: Lonely, weights) -> None:
     @played
     async def _() -> None:
@@ -369,4 +364,9 @@ def test_a_job_starts_from_a_part_that_was_rebuilt_past_a_wrong_step(node: Lonel
         path.write_bytes(weights)
 
         heir = await heir_of(node, node.first, has_finished=False)
-        assert await Models(node.copy, with_mirror=False).hand_to(heir, needs_record=False)
+        start = Credentials(Path(lay_out(node.copy, heir).credentials)).start
+        for _ in "from its state folder", "from the sealed model":
+            assert await Models(node.copy, with_mirror=False).hand_to(heir, needs_record=False)
+            assert start.read_bytes() == weights
+            start.unlink()
+            shutil.rmtree(config.state, ignore_errors=True)

@@ -119,6 +119,23 @@ def test_a_job_fails_if_its_trunk_has_skipped_its_last_round(lonely: Lonelies, m
         assert ended.failure == SKIPPED
 
 
+@pytest.mark.parametrize("has_a_best_epoch", [False, True])
+def test_a_job_fails_if_a_final_model_is_not_finite(
+    lonely: Lonelies, monkeypatch, has_a_best_epoch
+):
+    monkeypatch.setattr(job_life._Case, "_may_close", lambda *_: True)
+
+    @played
+    async def _() -> None:
+        status = training(SITE, finished=True, cancelled=False, may_change_best=False)
+        parts = {"trunk": b"its part", SITE: b"its part"}
+        earlier = Snapshot(4, False, 4, [], parts, is_best=has_a_best_epoch, settlements=parts)
+        status.snapshots = [earlier, Snapshot(9, True, 9, [], parts)]
+        ended, _ = await watched(lonely("trunk-0"), status)
+        why = f"the model gives NaN or infinity at {SITE}"
+        assert ended.failure == ("" if has_a_best_epoch else why)
+
+
 def test_an_admitted_hospital_can_be_left_out(lonely: Lonelies) -> None:
     @played
     async def _() -> None:
@@ -325,7 +342,7 @@ def test_a_finished_job_does_not_fail_when_its_servers_then_keep_stopping(lonely
         status = training(SITE, finished=True, settled=False, cancelled=False)
         status.may_change_best, status.snapshots = (
             may_change_best,
-            [mock.Mock(epochs=(), is_spoilt=False)],
+            [Snapshot(9, True, 9, [])],
         )
         ended, _ = await watched(node, status, None, None)
         assert bool(ended.failure) == may_change_best != ended.has_final_snapshot

@@ -144,3 +144,14 @@ def test_a_run_fails_if_its_trunk_skips_the_last_round(tmp_path) -> None:
     assert (
         "has skipped a round" in splitledger("export", tmp_path / "run", *options, status=1).stderr
     )
+
+
+def test_a_run_fails_if_its_last_step_makes_the_head_not_finite(tmp_path) -> None:
+    (tmp_path / "net.py").write_text(FAILING_AT_LAST.replace('"trunk": Failing', '"head": Failing'))
+    keys = "studies = [288]", "trunk_servers = 1", 'network = { build = "net:build", path = "." }'
+    (job := tmp_path / "job.toml").write_text("\n".join(keys))
+    why = "the model gives NaN or infinity at hospital-0"
+    ended = splitledger("run", job, "--dir", tmp_path / "run", status=1)
+    assert "Saved 9 steps" in ended.stdout and why in ended.stderr
+    job.write_text("\n".join([*keys, 'start = { run = "run" }']))
+    assert why in splitledger("run", job, "--dir", tmp_path / "heir", status=2).stderr

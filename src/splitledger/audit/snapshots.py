@@ -1,4 +1,4 @@
-"""Snapshots are loaded here: only once complete, and only from parts that the log vouches for."""
+"""Snapshots are loaded here: only once complete, and only from parts that are vouched for."""
 
 import shlex
 from pathlib import Path
@@ -8,6 +8,7 @@ from splitledger.audit.log import Log
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError, FatalError
+from splitledger.hospital.remade import remade_part, warn_of_remade
 from splitledger.protocol.entries import TRUNK
 from splitledger.protocol.steps import digest, private_digest
 from splitledger.storage.files import part_path
@@ -36,6 +37,11 @@ def load_part(folder: RunFolder, log: Log, number: int, party: str) -> bytes:
     for node in holders:
         data = disks.read_file(part_path(folder.state(node), number))
         if data is not None and part_digest(folder, node, data) == snapshot.parts[party]:
+            return data
+    if party != TRUNK and data is not None:
+        own = folder.state(party), disks.secret_of(folder, party), number, snapshot.parts[party]
+        if (remade := remade_part(*own, None)) and remade.part == part_digest(folder, party, data):
+            warn_of_remade(party, number, "step")
             return data
     path = part_path(folder.state(holders[0]), number)
     raise FatalError(describe_damaged(folder, holders[0], path))

@@ -74,6 +74,10 @@ def run(
     for number, snapshot in enumerate(report["snapshots"]):
         if "spoilt" in snapshot:
             raise SpoiltError(number)
+    if why := report.get("diverged"):
+        raise FatalError(
+            f"The job has failed, because {why}. Train a new job with lower learning rates."
+        )
 
 
 @app.command(rich_help_panel=_PANEL)

@@ -20,7 +20,7 @@ from splitledger.data.opening import inherited_sides
 from splitledger.errors import BadInputError, FatalError, is_passing
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import TRUNK
-from splitledger.protocol.snapshots import default_snapshot
+from splitledger.protocol.snapshots import default_snapshot, require_finite_start
 from splitledger.results.records import heirs_path, require_record, require_records
 from splitledger.system.whole_files import files_in
 
@@ -38,6 +38,7 @@ def inherited_files(job: Job, job_file: Path, folder: RunFolder) -> dict[Path, b
         if (number := job.start.snapshot) is None:
             number = default_snapshot(log.state.snapshots, log.standing, "start.snapshot = {}")
         parts = load_snapshot(earlier, log, number)
+        require_finite_start(log.state.snapshots, number, log.job.versions, job.hospitals)
         for name in parts.keys() - {TRUNK}:
             require_record(log.job, earlier.credentials(name))
         require_records(earlier, log)

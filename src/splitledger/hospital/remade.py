@@ -4,6 +4,7 @@ A closed job's log takes no new digest, so only the hospital's checkpoint can vo
 """
 
 import contextlib
+import logging
 from pathlib import Path
 from typing import NamedTuple
 
@@ -37,3 +38,11 @@ def remade_part(
                 kept = own.settlements.get(snapshot, b"")
                 return Remade(own.parts[snapshot], kept and private_digest(secret, kept))
     return None
+
+
+def warn_of_remade(hospital: str, snapshot: int, wrong: str) -> None:
+    logging.getLogger(__name__).warning(
+        "Warning: %s has rebuilt its part of snapshot %d past a %s that was saved wrongly, so "
+        "the model differs from the one that it filed.",
+        *(hospital, snapshot, wrong),
+    )

@@ -13,6 +13,7 @@ import contextlib
 import re
 from collections.abc import AsyncIterator
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -35,9 +36,10 @@ from splitledger.storage.records import RecordImage
 _MODEL = re.compile(r"model-[0-9]{1,18}")
 
 
-class Model(msgspec.Struct, frozen=True):
+class Model(msgspec.Struct, frozen=True, omit_defaults=True):
     weights: bytes
     record: sides.Sides  # with the window through which the job read its scans
+    filed: bytes = b""  # the log's digest, if the weights were rebuilt past a wrong step
 
 
 class _Shelf:
@@ -113,7 +115,8 @@ class Models:
         No history is kept for a hospital that `has_left`, so it then seals every snapshot.
         """
         shelf = self._shelf(job)
-        parts = await asyncio.to_thread(_parts_in, shelf.state)
+        held = await asyncio.to_thread(_parts_in, shelf.state)
+        parts = [(snapshot, held[snapshot].filed) for snapshot in sorted(held)]
         wanted = dict(parts if has_left else parts[-1:])
         for heir in self._copy.queue.heirs_of(job):
             start = heir.plan.start
@@ -150,20 +153,24 @@ class Models:
         return True
 
     async def _model(self, job: Queued, snapshot: int, digest: bytes) -> Model | None:
-        """Returns the model whose weights have this digest, and seals it here if that is new."""
+        """Returns the model that the log names by this digest, and seals it here if that is new."""
         name = f"model-{snapshot}"
         model = await self._shelf(job).model(name)
-        if not (model and private_digest(self._secret, model.weights) == digest):
+        if not (model and digest in (private_digest(self._secret, model.weights), model.filed)):
             weights = await self._weights(job, snapshot, digest)
             if not (weights and (record := await self._record_after(job, has_trained=True))):
                 return None
-            model = Model(weights, record.keyed(self._secret))  # the digest has proved the secret
+            filed = b"" if private_digest(self._secret, weights) == digest else digest
+            model = Model(weights, record.keyed(self._secret), filed)  # which has proved the secret
         await _Shelf(self._copy, job, with_mirror=False).keep(name, model)
         return model
 
     async def _weights(self, job: Queued, snapshot: int, digest: bytes) -> bytes | None:
+        """Returns those with this digest, or else those that were rebuilt past a wrong step."""
+        shelf, remade = self._shelf(job), None
+        own = (await asyncio.to_thread(_parts_in, shelf.state)).get(snapshot)
+
         async def candidates() -> AsyncIterator[bytes]:
-            shelf = self._shelf(job)
             async for part in shelf.copies(f"part-{snapshot}", part_path(shelf.state, snapshot)):
                 yield part
             for later in map(self._shelf, self._heirs_of(job)):
@@ -174,9 +181,10 @@ class Models:
                 yield msgspec.msgpack.decode(checkpoint, type=HospitalState).states[-1]
 
         async for weights in candidates():
-            if private_digest(self._secret, weights) == digest:
+            if (found := private_digest(self._secret, weights)) == digest:
                 return weights
-        return None
+            remade = weights if own == (digest, found) else remade
+        return remade
 
     async def _record_after(self, job: Queued, has_trained: bool) -> sides.Sides | None:
         """Returns the record of all the studies behind a job's weights, unless some is lost."""
@@ -235,16 +243,21 @@ async def seal_start(copy: QueueReplica, job: Queued) -> bool:
     return bool(await Models(copy, with_mirror=False)._model(*wanted)) or is_a_trial
 
 
-def _parts_in(state: Path) -> list[tuple[int, bytes]]:
-    """Returns each part's snapshot and digest, in order. An image leaves the folder as it is."""
+class _Digests(NamedTuple):
+    filed: bytes
+    own: bytes  # which differs if the part was rebuilt past a wrong step
+
+
+def _parts_in(state: Path) -> dict[int, _Digests]:
+    """Returns each part's digests, by snapshot. An image leaves the folder as it is."""
     with (
         contextlib.suppress(DamagedError, FileNotFoundError),
         contextlib.closing(RecordImage(state)) as records,
     ):
         if stored := records.read("checkpoint", 0):
-            parts = msgspec.msgpack.decode(stored, type=HospitalState).parts
-            return sorted(parts.items())
-    return []
+            last = msgspec.msgpack.decode(stored, type=HospitalState)
+            return {n: _Digests(last.remade.get(n, own), own) for n, own in last.parts.items()}
+    return {}
 
 
 def _read(path: Path) -> bytes:

@@ -31,7 +31,7 @@ from splitledger.protocol.entries import TRUNK, Begin
 from splitledger.protocol.notices import JOB_NAME, Inheritance, Plan
 from splitledger.protocol.queue import Queued
 from splitledger.protocol.retries import doubt_about_survey
-from splitledger.protocol.snapshots import usual_snapshot
+from splitledger.protocol.snapshots import require_finite_start, usual_snapshot
 
 log = logging.getLogger(__name__)
 
@@ -231,6 +231,7 @@ async def _inheritance(
             f"{path}: `start.snapshot` cannot be {number}. Use 0 to {len(snapshots) - 1}."
         )
     snapshots[number].require_every_round(number)
+    require_finite_start(snapshots, number, earlier.job.versions, job.hospitals)
     parts = {site: part for site, part in sorted(snapshots[number].parts.items()) if site != TRUNK}
     trained = tuple(site for site, saved in sorted(final.saved_by_hospital.items()) if saved)
     return earlier.name, Inheritance(earlier.run, number, trunk, parts, trained)

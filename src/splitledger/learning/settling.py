@@ -16,7 +16,7 @@ import torch
 from torch import Tensor
 
 from splitledger.config.job import Job
-from splitledger.config.versions import SECOND, THIRD
+from splitledger.config.versions import FOURTH, SECOND, THIRD
 from splitledger.learning import draws, pooling, salts, untrained
 from splitledger.learning.drift import FEWEST_STUDIES, Metric, checked_offsets
 from splitledger.learning.measuring import add_batch
@@ -131,6 +131,9 @@ class BatchesForward:
         self._read, self._key_of, self._metric = read, key_of, Metric(network.task, findings)
         self._fits_offsets = fits_offsets and _takes_offsets(network, job)
         self._weights = weights_of(tensors := decode(state))
+        if job.versions.arithmetic > FOURTH.arithmetic:  # as not every task computes logits here
+            trained = (*bottom.trained, *network.head.trained)
+            require_finite("the weights are", [self._weights[name] for name in trained])
         self._settlement = {OFFSETS: torch.zeros(network.logit_shape[0])}
         self._settlement |= salts.for_a_settlement(tensors)
         self._labels: dict[int, Tensor] = {}

@@ -26,13 +26,14 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from splitledger.config.timing import AWAY_S, QUEUE_HOLD_S, SCORING_S, STOPPING_S, STUCK_S
+from splitledger.config.versions import Versions
 from splitledger.protocol.alliance import Alliance
 from splitledger.protocol.entries import TRUNK, Add, Admit, Mark, Order, Retire, Stop, StopWaiting
 from splitledger.protocol.limits import rests_of
 from splitledger.protocol.messages import Status
 from splitledger.protocol.notices import MOST_WORDS, Close, Finished, Grown, Retirements, Statement
 from splitledger.protocol.queue import CANCELLED, NO_SITE, Queued
-from splitledger.protocol.snapshots import SKIPPED
+from splitledger.protocol.snapshots import SKIPPED, usual_snapshot
 
 _MOST_SCORINGS = 30  # times `SCORING_S`, or one site could keep the next job waiting for ever
 
@@ -241,7 +242,7 @@ class _Case:
         if job.finished and job.finished.close and not has_final_snapshot:
             return replace(job.finished.close, turn=job.turn)  # no later error can fail it
         if status and status.finished and (has_final_snapshot or not status.may_change_best):
-            failure, has_final_snapshot = _failure_in(status), True
+            failure, has_final_snapshot = _failure_in(status, job.job.versions), True
         sites = _unretired(status) if status else job.job.hospitals
         staying = tuple(site for site in sites if has_final_snapshot or not job.stays_away(site))
         known = tuple(status.saved_by_hospital) if status else ()
@@ -414,10 +415,14 @@ def _unretired(status: Status) -> list[str]:
     return [site for site in status.saved_by_hospital if site not in status.retired]
 
 
-def _failure_in(status: Status) -> str:
+def _failure_in(status: Status, versions: Versions) -> str:
     """Of a log that has a final snapshot."""
     if status.cancelled:
         return CANCELLED
     if any(each.is_spoilt for each in status.snapshots):
         return SKIPPED
+    if status.snapshots:
+        result = status.snapshots[usual_snapshot(status.snapshots)]
+        if why := result.why_diverged(versions, _unretired(status)):
+            return why
     return NO_SITE if status.retired and not _unretired(status) else ""

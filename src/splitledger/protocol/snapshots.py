@@ -3,12 +3,14 @@
 Only the rules in `state.py` change it.
 """
 
+from collections.abc import Container
 from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
-from splitledger.errors import FatalError, PendingError
+from splitledger.config.versions import FOURTH, SECOND, Versions
+from splitledger.errors import BadInputError, FatalError, PendingError
 from splitledger.protocol.entries import TRUNK, WhyNoScore
 from splitledger.protocol.models import Inputs
 from splitledger.protocol.steps import Blob
@@ -83,6 +85,14 @@ class Snapshot(msgspec.Struct, omit_defaults=True):
         told = replace(self, awaited=awaited, parts=parts, oldest_read=0, scores={}, behind=[])
         return replace(told, statistics=statistics, settlements=settlements, inputs={})
 
+    def why_diverged(self, versions: Versions, hospitals: Container[str]) -> str:
+        """Names those of the hospitals that have filed a model which they could not settle."""
+        lacking = self.parts.keys() - self.settlements.keys() - {TRUNK}
+        names = sorted(name for name in lacking if name in hospitals)
+        if not names or versions.arithmetic < SECOND.arithmetic:  # which settled no model
+            return ""
+        return f"the model gives NaN or infinity at {', '.join(names)}"
+
     def require_every_round(self, number: int) -> None:
         if self.is_spoilt:
             raise SpoiltError(number)
@@ -92,6 +102,21 @@ def usual_snapshot(snapshots: list[Snapshot]) -> int:
     """The best epoch so far, or the last complete snapshot. Commands use `default_snapshot`."""
     ranks = [(each.is_best, each.complete, number) for number, each in enumerate(snapshots)]
     return max(ranks)[-1] if ranks else 0
+
+
+def require_finite_start(
+    snapshots: list[Snapshot], number: int, versions: Versions, hospitals: Container[str]
+) -> None:
+    """Refuses to start these hospitals from a model that two servers have found not finite.
+
+    In an earlier release one server's word was enough, so its weights may well be sound.
+    """
+    why = snapshots[number].why_diverged(versions, hospitals)
+    if why and versions.arithmetic > FOURTH.arithmetic:
+        raise BadInputError(
+            f"No job can start from snapshot {number}, because {why}. Set `start.snapshot` to an "
+            "earlier one, and lower the learning rates."
+        )
 
 
 class Standing(NamedTuple):

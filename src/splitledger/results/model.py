@@ -24,7 +24,7 @@ from splitledger.config.scans import Window
 from splitledger.data import sides
 from splitledger.data.opening import findings_of
 from splitledger.errors import BadInputError, FatalError
-from splitledger.hospital.remade import remade_part
+from splitledger.hospital.remade import remade_part, warn_of_remade
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
 from splitledger.learning import own_statistics, settling
@@ -179,14 +179,14 @@ async def open_model(
             require_usable(terms, job)
         own = _as_remade(config, secret, chosen)
         part = _own_part(folder, config, secret, own)
+        if settling.is_done_in(job):
+            settlement = _own_settlement(folder, config, secret, own)
+            part = settling.settled(part, settlement, network, job, config.name)
         if network.has_own_statistics and config.name not in chosen.snapshot.statistics:
             raise BadInputError(
                 f"Snapshot {chosen.number} has no running statistics for {config.name}, which had "
                 "trained nothing yet or could not measure them. Choose another with `--snapshot`."
             )
-        if settling.is_done_in(job):
-            settlement = _own_settlement(folder, config, secret, own)
-            part = settling.settled(part, settlement, network, job, config.name)
         origin = {"run": config.run, "hospital": config.name, "snapshot": chosen.number}
         yield TrainedModel(
             job, secret, findings, network, part, origin, config, bottom, chosen, trunk
@@ -284,11 +284,7 @@ def _as_remade(config: NodeConfig, secret: bytes, chosen: Chosen) -> Chosen:
     filed, settled = snapshot.parts.get(name), snapshot.settlements.get(name)
     if not (remade := filed and remade_part(Path(config.state), secret, number, filed, settled)):
         return chosen
-    _log.warning(
-        "Warning: %s has rebuilt its part of snapshot %d past a %s that was saved wrongly, so "
-        "the model differs from the one that it filed.",
-        *(name, number, "settlement" if remade.part == filed else "step"),
-    )
+    warn_of_remade(name, number, "settlement" if remade.part == filed else "step")
     parts = snapshot.parts | {name: remade.part}
     settlements = snapshot.settlements | ({name: remade.settlement} if remade.settlement else {})
     return Chosen(number, replace(snapshot, parts=parts, settlements=settlements))

@@ -23,6 +23,7 @@ from splitledger.learning.scores import describe
 from splitledger.protocol.bottlenecks import Bottleneck, Site
 from splitledger.protocol.entries import Closed, Refused, Saved
 from splitledger.protocol.ports import HistoryLine
+from splitledger.protocol.snapshots import usual_snapshot
 from splitledger.storage.files import write_durably
 
 Report = dict[str, Any]
@@ -61,6 +62,7 @@ def write_report(folder: RunFolder) -> Report:
             {"steps": s.steps, "complete": s.complete} | ({"spoilt": True} if s.is_spoilt else {})
             for s in log.state.snapshots
         ],
+        **({"diverged": why} if (why := _why_diverged(log)) else {}),
         "events_fired": len(logbook.fired),
         "events": [
             msgspec.to_builtins(each.event)
@@ -152,6 +154,13 @@ def _steps(log: Log) -> Report:
         "refusals": _tally(step.reason for step in log.facts(Refused)),
         "steps_by_server": _tally(step.save.server for step in saved),
     }
+
+
+def _why_diverged(log: Log) -> str:
+    if not (snapshots := log.state.snapshots):
+        return ""
+    result = snapshots[usual_snapshot(snapshots)]
+    return result.why_diverged(log.job.versions, log.remaining(log.job.hospitals))
 
 
 def _resources(folder: RunFolder, job: Job, logbook: Logbook) -> Report:
