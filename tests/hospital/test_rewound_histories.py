@@ -19,7 +19,7 @@ def test_a_history_goes_by_its_own_count(tmp_path, restored, is_state_old, count
     shutil.copytree(history.parent, backup)
     rewinds.set_history_aside(config)  # once, however often the command is repeated
     rewinds.note(config, count)
-    with mock.patch.object(rewinds, "_has_missed", side_effect=[False, is_state_old]):
+    with mock.patch.object(rewinds, "has_missed", side_effect=[False, is_state_old]):
         rewinds.set_lost_time_aside(config, [])
         history.write_text("true")
         if restored == "in its place":
