@@ -190,3 +190,11 @@ def test_a_site_whose_steps_wait_for_a_sum_is_not_taken_for_absent(growing_s, st
     before = coordinator.plan_after(5).homes
     del coordinator.lags_s["hospital-0"]
     assert (not moved(before, coordinator.plan_after(6).homes)) == stays
+
+
+def test_an_idle_server_gets_its_share_however_many_hospitals_the_others_have() -> None:
+    """No one of 100 equal hospitals is 4% of a busy server's work."""
+    loads = {f"hospital-{number}": Load(1000) for number in range(100)}
+    crowded = pack(loads, {"trunk-0": 1}, {}, 4)
+    homes = pack(loads, {"trunk-0": 1, "trunk-1": 1}, crowded, 4)
+    assert 20 < sum(own == ["trunk-1"] for own in homes.values()) <= 50

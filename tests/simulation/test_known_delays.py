@@ -5,11 +5,13 @@ A scene that does not come about raises `RuntimeError`, so that it is no expecte
 
 import asyncio
 from collections.abc import Callable
+from unittest import mock
 
 import pytest
 
 from splitledger.ledger.member import process, startup
 from splitledger.ledger.member.recovery_endpoint import RecoveryEndpoints
+from splitledger.protocol import points
 from splitledger.protocol.messages import Heartbeat
 from splitledger.trunk.coordination.coordinator import Coordinator
 from tests.simulation.machines import Alliance
@@ -65,6 +67,30 @@ def test_a_small_site_waits_little_longer_than_the_ledger_stands_still() -> None
         speed(alliance, 3.5)
         alliance.log.outages -= 1
         speed(alliance, 2)
+        assert gap_s(alliance, from_s, alliance.world.now_s) <= PROMISED_GAP_S
+
+
+@open_bug("one-late-step-costs-a-small-site-eight-turns")
+def test_one_late_step_leaves_a_small_site_no_long_gap() -> None:
+    """The servers are the job's limit, so the sites queue for their grants."""
+    with training("ab", pass_s=0.01, studies=(LARGE // 5, *[LARGE] * 11)) as alliance:
+        small = alliance.hospitals[0]
+        for server in alliance.servers:
+            server.slowness = 20
+        speed(alliance, 20)
+        if gap_s(alliance, alliance.world.now_s - 10, alliance.world.now_s) > PROMISED_GAP_S:
+            raise RuntimeError("the scene has not come about")
+
+        def hitch(point: str) -> None:
+            if point == "hospital.uploaded" and asyncio.get_running_loop() is small.process:
+                points.observers.remove(hitch)
+                small.process.pause()
+                alliance.world.after(0.75, small.process.resume)
+
+        with mock.patch.object(points, "observers", [hitch]):
+            run_until(alliance, lambda: not points.observers)
+        from_s = alliance.world.now_s
+        speed(alliance, 15)
         assert gap_s(alliance, from_s, alliance.world.now_s) <= PROMISED_GAP_S
 
 

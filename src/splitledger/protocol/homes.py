@@ -9,7 +9,7 @@ import collections
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
-WORTH = 0.04  # of a server's work: a move that takes less off it is not worth the new connections
+WORTH = 0.04  # of the idler server's work: a move that gains less is not worth the new connections
 
 Homes = dict[str, list[str]]
 
@@ -76,7 +76,7 @@ class _Servers:
         """Yields those that are worth it, each after its gain for each hospital that moves."""
         ours, theirs = self.guests[busy], self.guests[idle]
         busy_work, idle_work = self.work(busy), self.work(idle)
-        least = max(WORTH * busy_work, least_steps / self._capacities[busy])
+        least = max(WORTH * min(busy_work, idle_work), least_steps / self._capacities[busy])
         for leaving in (name for name in ours if name not in theirs):
             for coming in ("", *(name for name in theirs if name not in ours)):
                 steps = ours[leaving] - theirs.get(coming, 0.0)
