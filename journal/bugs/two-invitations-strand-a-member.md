@@ -1,4 +1,4 @@
-# Two invitations at once strand a member for 16 s (open)
+# Two invitations at once stranded a member for 16 s
 
 **How it showed.** In one of six [renewals on real processes](../renewal-pause.md#the-hospitals-gap), two members invited at once, and a guest accepted
 the invitation that failed. It joined the others only after 16 s. They committed meanwhile, but the loss of one of them would have stopped training.
@@ -13,7 +13,9 @@ commit in another. `_until_stalled` in `ledger/member/process.py` takes it for o
 **In the simulator.** With the two invitations timed so, the member votes again after 16.2 to 16.4 s, in twelve seeds. Of 30 renewals that were
 left to themselves, one had two hosts, and none stranded a member.
 
-**What would fix it.** One line: while the others commit, wait for one patience, and not four, if the own etcd has neither answered nor voted. Giving up an etcd is always safe.
-As a trial, that took 4.2 to 4.4 s in six seeds. It has not been tried with slow disks, where it might give up an etcd that is only slow to start.
+**Fix.** While the others commit, a member waits for one patience, and not four, if the etcd that it was invited to start has neither answered nor voted. Giving up an etcd is always safe.
+As a trial, that took 4.2 to 4.4 s in six seeds.
 
-**Test.** `test_all_members_vote_soon_after_two_have_invited_at_once` in `tests/simulation/test_known_delays.py`, which is expected to fail.
+**Cost.** A fourth etcd that is only slow to start is given up, and its member joins as a learner instead.
+
+**Test.** `test_all_members_vote_soon_after_two_have_invited_at_once` in `tests/simulation/test_known_delays.py`.

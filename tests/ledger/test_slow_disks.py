@@ -19,7 +19,7 @@ def member_whose_commits_take(commit_s: float, raft_indices=None) -> process._Me
     own = mock.Mock(probe=lambda: asyncio.sleep(commit_s, "committed"))
     own.status = lambda: asyncio.sleep(0.01, mock.Mock(raft_index=next(indices)))
     member = object.__new__(process._Member)
-    vars(member).update(_others={}, _others_wait=False, _say_waiting=mock.Mock(), waiting_on=None)
+    vars(member).update(_watched={}, _others_wait=False, _say_waiting=mock.Mock(), waiting_on=None)
     vars(member).update(_own=own, _patience_s=MEMBER_PATIENCE_S, _has_voted=True, _pace=Pace())
     return member
 
@@ -36,6 +36,13 @@ async def test_only_a_cluster_that_commits_nothing_is_given_up(_) -> None:
 
 
 @alone
+async def test_a_member_keeps_a_busy_etcd_whose_late_answers_show_progress(_) -> None:
+    member, indices = member_whose_commits_take(30), itertools.count()
+    member._own.status = lambda: asyncio.sleep(2, mock.Mock(raft_index=next(indices)))
+    assert await member._outlast_any_stall() is None
+
+
+@alone
 async def test_a_member_keeps_an_etcd_that_takes_a_minute_to_start_on_its_slow_disk(_) -> None:
     member = member_whose_commits_take(65)
     vars(member).update(_has_voted=False, _others_wait=True, _pace=Pace(1))
@@ -46,7 +53,7 @@ async def test_a_member_keeps_an_etcd_that_takes_a_minute_to_start_on_its_slow_d
 async def test_a_new_etcd_is_kept_for_as_long_as_the_others_commit_with_its_vote(_) -> None:
     async def verdict(raft_indices, others_wait: bool) -> str | None:
         member, other = member_whose_commits_take(600), member_whose_commits_take(2, raft_indices)
-        vars(member).update(_has_voted=False, _others_wait=others_wait, _others={"b": other._own})
+        vars(member).update(_has_voted=False, _others_wait=others_wait, _watched={"b": other._own})
         return await member._outlast_any_stall()
 
     assert await verdict(itertools.count(), others_wait=True) is None
@@ -85,7 +92,7 @@ async def test_the_long_timeouts_end_once_the_disks_are_quick_again(_) -> None:
     ending = await started(member._until_quick_again(), after_s=600)
     assert not ending.done()
     member._commits_s.append(0.01)
-    member._others["rejoining"] = other = mock.Mock(probe=asyncio.Event().wait)
+    member._watched["rejoining"] = other = mock.Mock(probe=asyncio.Event().wait)
     await asyncio.sleep(600)
     assert not ending.done()
     other.probe = mock.AsyncMock()

@@ -152,7 +152,7 @@ class _Member:
         self._pace = Pace()  # of its last etcd
         self._failed_to_start = False  # its last etcd failed by itself, before it could vote
         self._standing_back_s = MEMBER_PATIENCE_S  # grows with each such etcd, until one votes
-        self._has_voted = False  # its last etcd
+        self._has_voted = self._is_invited = False  # its last etcd
         self._has_ever_voted = False  # any etcd of this process
         self._others_wait = False  # any of them, when it last looked
 
@@ -160,6 +160,7 @@ class _Member:
         while True:
             way_in = await self._wait_for_a_way_in()
             self._failed_to_start = self._has_voted = False
+            self._is_invited = isinstance(way_in, Invitation)
             self._commits_s.extend([0.0, 0.0])
             try:
                 why = await self._serve(way_in)
@@ -200,7 +201,7 @@ class _Member:
             swapped_s = self._trust.revocations.told_by.get(server, -math.inf)
             return now_s() < swapped_s + 2 * (CORE_REVOCATIONS_EVERY_S + timing().silence_s)
 
-        others = [*self._watched.values()]
+        others = [self._timed[name] for name in self._others]
         await CheckingIn(network, others, check_in, commit_s, heed, is_answering).run()
 
     async def _try_the_disk(self) -> None:
@@ -341,7 +342,7 @@ class _Member:
         """Probes our etcd until one of the reasons to give it up holds, and returns that."""
         while True:
             asked_s = now_s()
-            if why := await race(self._outlast_any_stall(way_in), self._until_outnumbered(way_in)):
+            if why := await race(self._outlast_any_stall(), self._until_outnumbered(way_in)):
                 return why
             if settling.done():
                 self._commits_s.append(now_s() - asked_s)
@@ -376,11 +377,9 @@ class _Member:
             if len(missing) > len(self._config.members) - QUORUM:
                 return f"it cannot commit without {' and '.join(sorted(missing))}"
 
-    async def _outlast_any_stall(self, way_in: Invitation | Admission) -> str | None:
+    async def _outlast_any_stall(self) -> str | None:
         """Returns None once our etcd commits, or else why it is not worth waiting for."""
-        return await race(
-            self._until_committed(), self._until_stalled(isinstance(way_in, Invitation))
-        )
+        return await race(self._until_committed(), self._until_stalled())
 
     async def _until_committed(self) -> None:
         """An election can drop a probe, and a slow disk can delay one. So the probes overlap."""
@@ -399,7 +398,7 @@ class _Member:
 
         await race(probe(), probe_anew())
 
-    async def _until_stalled(self, is_invited: bool) -> str:
+    async def _until_stalled(self) -> str:
         """Returns once our etcd has long made no progress, which a late answer shows as well."""
         statuses = collections.deque[Status](maxlen=1)
 
@@ -409,9 +408,9 @@ class _Member:
                 await asyncio.sleep(self._patience_s / 6)
 
         await asyncio.sleep(self._patience_s / 3)
-        return await race(self._judge_the_stall(statuses, is_invited), keep_asking())
+        return await race(self._judge_the_stall(statuses), keep_asking())
 
-    async def _judge_the_stall(self, statuses: Sequence[Status], is_invited: bool) -> str:
+    async def _judge_the_stall(self, statuses: Sequence[Status]) -> str:
         """It counts its own looks and not time, so that it blames no etcd for its own pause."""
         looks, committed, carried = 1, None, None
         while True:
@@ -431,7 +430,7 @@ class _Member:
                 return "the others have bootstrapped a new cluster"
             # It may only lag behind the others. If none commits, a new cluster is the quicker way.
             patiences = 4 if theirs else 1 if self._others_wait else 2
-            if theirs and not own and is_invited and not self._has_voted:
+            if theirs and not own and self._is_invited and not self._has_voted:
                 patiences = 1  # its host may have lost to another, so its cluster never begins
             starting_s = 0.0 if self._has_voted else self._pace.starting_s
             if (
