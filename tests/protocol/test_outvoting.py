@@ -8,8 +8,9 @@ from msgspec.structs import replace
 from splitledger.protocol.budget import Budget, Claim
 from splitledger.protocol.entries import Differed, Refused, Reinstate, Retire, Seal
 from splitledger.protocol.rights import may_propose
+from splitledger.protocol.standing import Observed, Rest, Standing, standing
 from splitledger.protocol.state import State
-from splitledger.protocol.verdicts import doubts_after, is_confirmed, sides_by
+from splitledger.protocol.verdicts import doubts_after, is_confirmed, sides_by, why_unchecked
 from tests.protocol.scripts import A, kinds, land, prepare, save, step
 
 T0, T1, T2 = "trunk-0", "trunk-1", "trunk-2"
@@ -88,3 +89,30 @@ def test_checked_steps_leave_room_for_a_repeat_and_nothing_exceeds_the_budget(li
     budget.ready += budget.held
     budget.grant_workspaces(lambda _: False, lambda _: True)
     assert budget.peak_bytes <= limit_bytes and (budget.repeats or not budget.can_check)
+
+
+def test_a_job_says_what_it_leaves_unchecked(state: State) -> None:
+    def words(*short_of_memory: str) -> str:
+        return why_unchecked(state.roster.sound("serving", "draining"), [*short_of_memory])
+
+    land(state, AGAINST_T0)
+    assert not words() and f"the passes of {T1} are unchecked" in words(T1)
+    land(state, *(Retire(each) for each in state.roster.sound("serving")[1:]))
+    assert "the job is unchecked" in words()
+
+
+def test_only_a_sound_server_that_has_the_log_can_work(state: State) -> None:
+    land(state, AGAINST_T0)
+    for server, *seen in itertools.product([T0, T1], *[[False, True]] * 3):
+        found = standing(state.roster, server, "checker", observed := Observed(*seen, {}), 0)
+        assert found.is_sound == (server == T1)
+        assert found.can_work == (server == T1 and observed.is_live and observed.is_ready)
+
+
+def test_a_rest_is_from_one_role_and_ends(state: State) -> None:
+    def resting(role, rested, at_s: float = 5) -> bool:
+        seen = Observed(True, True, False, {rested: Rest(0, 10)})
+        return standing(state.roster, T1, role, seen, at_s) is Standing.RESTING
+
+    assert resting("checker", "checker") and not resting("checker", "checker", at_s=10)
+    assert resting("witness", "holder") and not resting("holder", "witness")

@@ -139,7 +139,8 @@ class Operator:
         if self._lacks_a_witness() and not self._is_adding():
             self._world.seen["server added to check passes"] += 1
             self.add_server(is_on_a_new_host=True)
-        for name in self._replay.outvoted.keys() - self._replay.retired if self.is_idle else ():
+        is_due = self.is_idle or self._retiring - self._replay.retired  # which may ask for that
+        for name in sorted(self._replay.outvoted.keys() - self._replay.retired) if is_due else ():
             self._begin(self._give(orders.reinstate, name))
         self._replace_members_that_are_missed()
         if self.is_idle and self._replay.saved_in_pause is not None:

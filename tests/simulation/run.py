@@ -2,13 +2,14 @@
 
 import asyncio
 import collections
+import contextlib
 import dataclasses
 import itertools
 from dataclasses import dataclass
 
 from splitledger.protocol import points
 from tests.signing import signing_by_hashes
-from tests.simulation import drops
+from tests.simulation import drops, flips
 from tests.simulation.aftermath import Aftermath
 from tests.simulation.credulous import Credulous
 from tests.simulation.machines import Alliance
@@ -47,6 +48,7 @@ LANE_SEEDS = range(450_000_000, 460_000_000)  # whose payloads travel in pieces
 STRAGGLER_SEEDS = range(480_000_000, 490_000_000)  # with slow nodes, and servers in two groups
 CHECKED_SEEDS = range(700_000_000, 710_000_000)  # whose servers often repeat each other's work
 FAULTY_SEEDS = CHECKED_SEEDS[5_000_000:]  # which check every pass, as one server errs in some
+FLIPPED_SEEDS = FAULTY_SEEDS[2_500_000:]  # it also spoils a payload, a round or a snapshot's part
 DROP_SEEDS = range(810_000_000, 820_000_000)  # whose hospital drops patients: see `drops.py`
 QUEUE_SEEDS = range(500_000_000, 510_000_000)  # which have several jobs: see `queues/`
 LIFE_SEEDS = QUEUE_SEEDS[9_000_000:]  # whose servers open and close those jobs by themselves
@@ -125,8 +127,11 @@ def simulate(whole_seed: int, tracing: bool = False) -> Result:
         shape = shape.checked(world.chance, every_pass=seed in FAULTY_SEEDS)
     world.note("shape", shape)
     alliance = Alliance(world, shape, has_its_ledger=seed % 30 != AGAINST_THE_LEDGER)
+    flipping = contextlib.nullcontext()
     if seed in FAULTY_SEEDS and not shape.stalled:
-        world.chance.choice(alliance.servers).err_now_and_then()
+        (faulty := world.chance.choice(alliance.servers)).err_now_and_then()
+        if seed in FLIPPED_SEEDS:
+            flipping = flips.now_and_then(faulty.name, world.chance)
     Watchdog(alliance)
     operator = Operator(alliance)
     kind = Credulous if seed in REPAIR_SEEDS else Nemesis
@@ -136,7 +141,7 @@ def simulate(whole_seed: int, tracing: bool = False) -> Result:
     )
     points.observers.append(nemesis.reached)
     try:
-        with shape.constants_set(), signing_by_hashes():
+        with shape.constants_set(), signing_by_hashes(), flipping:
             world.run(is_over=story.done)
         gap_s = story.result() if story.done() else 0.0
         return Result(

@@ -32,7 +32,14 @@ from tests.simulation.machines import Alliance, Machine
 from tests.simulation.model import ACTIVATIONS, Slip, mix
 from tests.simulation.outsiders import Operator
 from tests.simulation.replay import Replay
-from tests.simulation.run import CHECKED_SEEDS, FAULTY_SEEDS, GROUPED, ZONED, simulate
+from tests.simulation.run import (
+    CHECKED_SEEDS,
+    FAULTY_SEEDS,
+    FLIPPED_SEEDS,
+    GROUPED,
+    ZONED,
+    simulate,
+)
 from tests.simulation.shape import Shape
 from tests.simulation.test_mirror_losses import order, restart
 from tests.simulation.test_recoveries import run_for, saves_within
@@ -319,7 +326,7 @@ def test_a_server_that_errs_during_a_rebuild_changes_no_bit(number: int) -> None
 
 
 def test_seeds_with_checks_and_a_faulty_server_keep_the_promises() -> None:
-    seeds = [*CHECKED_SEEDS[:10], *FAULTY_SEEDS[:20]]
+    seeds = [*CHECKED_SEEDS[:10], *FLIPPED_SEEDS[:6], *FAULTY_SEEDS[:20]]
     seeds += [kind + seed for kind in (ZONED, GROUPED) for seed in (*seeds[:3], *seeds[-3:])]
     results = list(map(simulate, seeds))
     assert {result.seed: result.failure for result in results if result.failure} == {}

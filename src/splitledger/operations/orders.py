@@ -171,14 +171,14 @@ async def retire(operator: Operator, node: str, only_checks: bool = False) -> No
     statuses = await operator.survey(but=node)  # a server that is gone would cost a timeout
     if not any(statuses.values()):
         raise FatalError(f"No trunk server other than {node} answers, so {node} is still needed.")
-    known = filter(None, statuses.values())
+    known = [*filter(None, statuses.values())]
     if not any(node in (*each.saved_by_hospital, *each.roster.places) for each in known):
         raise BadInputError(f"The run has no hospital or trunk server {node}. Check the name.")
-    roster = (await operator.newest()).roster
+    roster = max(known, key=lambda each: (each.ready, each.position)).roster
     if roster.counts(node):
         _require_checks_without(node, roster, "serving", "draining")
     if only_checks:
-        is_spared = roster.may_retire(node)
+        is_spared = (await operator.newest()).roster.may_retire(node)
     else:
         is_spared = await operator.retire(node)
     if not is_spared:

@@ -71,6 +71,7 @@ from splitledger.trunk.coordination.coordinator import Coordinator
 from splitledger.trunk.coordination.election import Election
 from splitledger.trunk.differences import Differences
 from splitledger.trunk.keeper import Keeper, ServerPorts
+from splitledger.trunk.log.beginning import Beginning
 from splitledger.trunk.log.feeds import Feeds
 from splitledger.trunk.membership.detours import Detours
 from splitledger.trunk.membership.lifecycle import Lifecycle
@@ -242,6 +243,7 @@ class TrunkServer(Keeper):
             self._census.until_whole,
         )
         self._probes = Probes(terms)
+        self._beginning = Beginning(terms, archive, reader, peers, network, waits)
 
     def share_with(self, open_jobs: int) -> None:
         """Takes an equal share of the server's credits, and that share of the job's memory.
@@ -268,6 +270,7 @@ class TrunkServer(Keeper):
                 self._tell_of_lacking_servers(),
                 self._network.serve(self._answer),
                 self._reader.run(),
+                self._beginning.run(),
                 self._reader.comparisons.run(),
                 self.archive.keep_writing(),
                 self._versions.run(renewed=self._admission.look),
@@ -441,6 +444,8 @@ class TrunkServer(Keeper):
                 await channel.send(objection)
                 return
             await self._attest(entry)
+        if isinstance(entry, Retire):
+            self._beginning.do_without(entry.node)
         if isinstance(entry, Prune | PruneAround) and self._state.doubted_mirrors():
             raise DeclinedError("not-ready")
         if is_wanted and isinstance(entry, Part) and entry.statistics:

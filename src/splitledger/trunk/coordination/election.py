@@ -84,8 +84,8 @@ class Election:
         return self._reader.ready and self._may_stand() and not self._candidates_ahead()
 
     def _may_stand(self) -> bool:
-        name = self._peers.name
-        return self._state.coordinator != name and not self._peers.is_outvoted(name)
+        state, name = self._state, self._peers.name
+        return bool(state.terms) and state.coordinator != name and not self._peers.is_outvoted(name)
 
     def _candidates_ahead(self) -> int:
         return self._peers.successors(self._state.coordinator).index(self._peers.name)

@@ -409,7 +409,7 @@ class LogReader:
 
     async def _stay_in_touch(self) -> None:
         with self._waits.on("the ledger, to catch up with it"):
-            while not (await self.propose(None if self._state.terms else self._terms)):
+            while not await self.propose(None):
                 pass
             if (terms := self._state.terms) and not is_of_this_wire(terms.release):
                 while not await self.propose(Upgraded(WIRE)):
