@@ -32,7 +32,7 @@ _OPENINGS = {
     ),
     *("AskSnapshots", "Examine", "LookAround", "AskQueue", "FetchCode", "SiteNotice"),
     *("Attach", "PreVote", "Store", "Fetch", "Version", "FetchVersion", "FetchLog", "AddUp"),
-    *("CheckRound", "RepeatPass", "RepeatSum", "RepeatPart"),
+    *("CheckRound", "RepeatPass", "RepeatSum", "RepeatPart", "AskClock"),
     *("AskHoldings", "OfferTunnel"),
 }
 

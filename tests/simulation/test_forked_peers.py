@@ -34,7 +34,7 @@ def openings_of(position: int, version: int, saved) -> list[m.Message]:
         m.CheckRound(version + 1, saved.index + 1, saved.index + 2),
         *(m.RepeatPass(seen, 10**6, version, 1, 64, True), m.RepeatSum(seen, 10**6, (12, 12))),
         m.RepeatPart(seen, 10**6, version, True),
-        *(m.PreVote(), m.Examine()),
+        *(m.PreVote(), m.Examine(), m.AskClock()),
     ]
 
 

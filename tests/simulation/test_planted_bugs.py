@@ -51,6 +51,7 @@ from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.log.window import Window
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.passes import proposals
+from splitledger.trunk.passes.clocks import Clocks
 from splitledger.trunk.passes.gathering import Gathering
 from splitledger.trunk.passes.groups import Groups
 from splitledger.trunk.replicas import placement
@@ -442,6 +443,7 @@ def no_check_of_the_order(patch: Patch) -> None:
 @breaks("leases")
 def sealed_without_a_look_at_the_clock(patch: Patch) -> None:
     """Which is to let a `Save` count whenever it lands, if it was proposed in time."""
+    patch.setattr(Clocks, "are_several", False)
 
     @around(patch, Lease, "verdict")
     def _(true, self, save, state, now_s):
@@ -512,6 +514,7 @@ def sum_of_a_saved_group_taken_for_garbage(patch: Patch) -> None:
 @breaks("leases", seeds=GROUP_SEEDS)
 def group_sealed_without_a_look_at_the_clock(patch: Patch) -> None:
     seal_for = proposals.seal_for
+    patch.setattr(Clocks, "are_several", False)
     patch.setattr(proposals, "seal_for", lambda group, state, _: seal_for(group, state, 1.0))
 
 

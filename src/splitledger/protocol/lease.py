@@ -7,7 +7,8 @@ long lease keeps neither a credit nor memory (`timetable.py`) from another site.
 A lease runs on that one server's monotonic clock, or on its time of day if that has gone further.
 No clock can call back a `Save` that has left, so the server waits to read it in the log, and only
 then looks at the clock. What it sees there is the `Seal`: evidence from after the commit, which
-stays true however late it lands.
+stays true however late it lands. As its machine may have been suspended unawares, it also reads
+another machine's clock for that (`trunk/passes/clocks.py`).
 """
 
 import collections

@@ -289,10 +289,22 @@ class Attach(Tagged, frozen=True):
     generation: Number = 0
 
 
+class AskClock(Tagged, frozen=True):
+    """Asks for a `Clock`: see `trunk/passes/clocks.py`."""
+
+
+class Clock(Tagged, frozen=True):
+    """A reading of the clock by which a server times its leases."""
+
+    began_s: float  # when its process did. Another's readings may count from another boot.
+    now_s: float
+
+
 class Health(msgspec.Struct, frozen=True, array_like=True):
     durable: Number  # how much of the log is on its disk
     ready: bool
     has_room: bool = True  # on its disk: see `trunk/membership/reserve.py`
+    clock: Clock | None = None
 
 
 class Absence(msgspec.Struct, frozen=True, array_like=True, order=True):
@@ -897,6 +909,8 @@ Message = (
     | News
     | AskSnapshots
     | Snapshots
+    | AskClock
+    | Clock
     | Attach
     | Report
     | Heartbeat

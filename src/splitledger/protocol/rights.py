@@ -24,6 +24,7 @@ from splitledger.protocol.entries import (
 from splitledger.protocol.messages import (
     AddUp,
     Ask,
+    AskClock,
     AskHoldings,
     AskSnapshots,
     Attach,
@@ -54,7 +55,7 @@ _OPENINGS: dict[str, tuple[type[Message], ...]] = {
     "hospital": (Ask, Lane, Recompute, Follow, Propose, AskSnapshots),
     "trunk": (
         *(Attach, PreVote, Store, Fetch, AddUp, CheckRound, Version, FetchVersion, FetchLog),
-        *(AskHoldings, RepeatPass, RepeatSum, RepeatPart),
+        *(AskHoldings, AskClock, RepeatPass, RepeatSum, RepeatPart),
         Examine,  # for the room on its disk
         Inventory,  # of a closed job
         *(Inspect, Propose),  # for `serve`, which watches its job, and for groups

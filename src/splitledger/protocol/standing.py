@@ -14,7 +14,8 @@ from typing import Literal, NamedTuple
 
 from splitledger.protocol.roster import Roster
 
-Role = Literal["holder", "adder", "checker", "witness"]  # of replicas, subtotals, rounds and polls
+# Of replicas, of subtotals, of rounds, in polls, and of leases.
+Role = Literal["holder", "adder", "checker", "witness", "timer"]
 
 
 class Standing(enum.IntEnum):

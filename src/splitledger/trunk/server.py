@@ -79,6 +79,7 @@ from splitledger.trunk.membership.reserve import Reserve
 from splitledger.trunk.membership.room import Room
 from splitledger.trunk.membership.stranding import Stranding
 from splitledger.trunk.passes.admission import Admission
+from splitledger.trunk.passes.clocks import Clocks
 from splitledger.trunk.passes.computing import Computing
 from splitledger.trunk.passes.groups import Groups
 from splitledger.trunk.passes.lanes import Lanes
@@ -162,7 +163,7 @@ class TrunkServer(Keeper):
         self._budget.most_shares = most_shares(job.trunk_memory_mib << 20, *needs)
         self._all_credits = credits
         self._proposals = proposals = Proposals(
-            archive, reader, attachment.hand_in, self._tasks, self._relay
+            archive, reader, attachment.hand_in, self._tasks, self._relay, Clocks(peers, network)
         )
         self._watch = Watch(archive)
         self._repeats = repeats = Repeats(
@@ -390,6 +391,8 @@ class TrunkServer(Keeper):
                 await self._propose_for(channel, opening)
             case messages.Attach():
                 await self._attachment.answer(channel, opening)
+            case messages.AskClock():
+                await channel.send(self._peers.clock)
             case messages.PreVote():
                 await channel.send(self._election.answer())
             case messages.AddUp():

@@ -209,7 +209,7 @@ class Attachment:
             self._delays_due_s = now_s() + HEARTBEAT_S / 2
         departures = self._attendance.roll.departures if are_delays_due else None
         return Report(
-            Health(archive.durable, ready, self._has_room()),
+            Health(archive.durable, ready, self._has_room(), self._peers.clock),
             entries=entries,
             hospitals=self._attendance.lately_here(HERE_S),
             absences=self._attendance.absences,

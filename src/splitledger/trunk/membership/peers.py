@@ -25,7 +25,7 @@ from splitledger.config.timing import ABSENT_S, HEARTBEAT_S, SUSPECT_S, timing
 from splitledger.config.zones import NO_ZONES, Zones, latest
 from splitledger.monitoring.delays import Transfers
 from splitledger.protocol.machines import FEWEST_ZONES, Machines
-from splitledger.protocol.messages import Cause, Health, Heartbeat, Plan, Stragglers
+from splitledger.protocol.messages import Cause, Clock, Health, Heartbeat, Plan, Stragglers
 from splitledger.protocol.ports import Network
 from splitledger.protocol.roster import Roster
 from splitledger.protocol.standing import Observed, Rest, Role, Standing, standing
@@ -48,6 +48,8 @@ class Peers:
         self.transfers = Transfers()
         self.detours: dict[str, str] = {}  # by server, the member: see `detours.py`
         self.pruned_at = 0, 0  # the coordinator's position, and the version that it has pruned to
+        self.clocks: Mapping[str, tuple[Clock, float]] = {}  # the last readings, and when they came
+        self._began_s = now_s()
         self._roster = roster
         self._network = network
         self._healths: dict[str, Health] = {}
@@ -72,6 +74,7 @@ class Peers:
     def note(self, coordinator: str, heartbeat: Heartbeat) -> None:
         self.coordinator, self._healths = coordinator, heartbeat.servers
         self._heard_s, self.plan = now_s(), heartbeat.plan
+        self.note_clocks({name: of.clock for name, of in self._healths.items() if of.clock})
         self.pruned_at = heartbeat.position, heartbeat.pruned
         self._network.learn(heartbeat.addresses)  # for a server that has yet to read of them
         ready = [server for server, health in self._healths.items() if health.ready]
@@ -81,6 +84,19 @@ class Peers:
         self.ready = [each for each in ready if not (self.is_draining(each) or each in slow)]
         missed = {*self._roster.places, *self._hosts} - self._healths.keys()
         self._missed_since_s = {name: self._missed_since_s.get(name, now_s()) for name in missed}
+
+    @property
+    def clock(self) -> Clock:
+        return Clock(self._began_s, now_s())
+
+    def note_clocks(self, readings: Mapping[str, Clock]) -> None:
+        """Keeps those that are news. The mapping is replaced, as steps keep earlier ones."""
+        clocks, at_s = dict(self.clocks), now_s()
+        for server, clock in readings.items():
+            known, _ = clocks.get(server, (None, 0.0))
+            if not known or known.began_s != clock.began_s or known.now_s < clock.now_s:
+                clocks[server] = clock, at_s
+        self.clocks = clocks
 
     def give_up(self, servers: Iterable[str]) -> None:
         """They are absent from now on, unless a heartbeat names them."""

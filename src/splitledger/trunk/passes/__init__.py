@@ -13,4 +13,5 @@ saving.py     makes the `Save`
 groups.py     keeps the gradient on several disks, alone or in a sum with others
 gathering.py  says which gradients share the next sum
 proposals.py  proposes `Save` and `Seal`, or `Refuse`, until the log has decided
+clocks.py     asks another machine how much of the lease is left for the `Seal`
 """

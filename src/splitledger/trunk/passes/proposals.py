@@ -10,8 +10,10 @@ server may hear the ledger and fail to write to it, so a late entry also goes to
 """
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -25,6 +27,14 @@ from splitledger.protocol.steps import Reason, Step, StepId
 from splitledger.system.concurrency import day_ahead_s, now_s, race
 from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.log.reader import LogReader
+from splitledger.trunk.passes.clocks import Clocks, Readings
+
+
+class AtTheGrant(NamedTuple):
+    """What the other clocks showed as a lease began."""
+
+    day_ahead_s: float
+    readings: Readings
 
 
 @dataclass
@@ -34,10 +44,11 @@ class Proposals:
     _hand_in: Callable[[Save | Seal], None]  # for the coordinator's next group commit
     _tasks: asyncio.TaskGroup  # which outlasts any conversation
     _relay: Callable[[SaveGroup | SealGroup], Awaitable[None]] = lambda _: asyncio.sleep(0)
+    _clocks: Clocks | None = None
 
     def __post_init__(self) -> None:
         self._open: dict[StepId, Submission] = {}
-        self._day_ahead_s: dict[StepId, float] = {}  # at the grant
+        self._at_the_grant: dict[StepId, AtTheGrant] = {}
         self._saves_s: dict[StepId, float] = {}  # since when each `Save` is being proposed
         self.commits_s = 0.0  # that the last step's or group's two entries took, for `stages.py`
 
@@ -62,14 +73,14 @@ class Proposals:
         if not self._log.state.may_grant(step) or step.id in self._open:
             raise DeclinedError("fenced")
 
-    def open(self, submission: Submission, granted_ahead_s: float | None = None) -> None:
-        """Whoever opens a step must go on to `save` or `refuse` it.
+    def read_the_clocks(self) -> AtTheGrant:
+        return AtTheGrant(day_ahead_s(), self._clocks.readings if self._clocks else {})
 
-        `granted_ahead_s` is what `day_ahead_s` was at the grant, unless that is now.
-        """
+    def open(self, submission: Submission, at_the_grant: AtTheGrant | None = None) -> None:
+        """Whoever opens a step must go on to `save` or `refuse` it. By default its grant is now."""
         self.require_untried(step := submission.step)
         self._open[step.id] = submission
-        self._day_ahead_s[step.id] = day_ahead_s() if granted_ahead_s is None else granted_ahead_s
+        self._at_the_grant[step.id] = at_the_grant or self.read_the_clocks()
 
     def save(self, lease: Lease, save: Save) -> None:
         self._tasks.create_task(self._prepare(lease, save))
@@ -94,6 +105,7 @@ class Proposals:
         # Without a seal, it is as good as void wherever it lands.
         if seal := seal_for(group, state, left_s()):
             prepared = state.prepared_group(seal.first)
+            seal = replace(seal, lease_left_ms=await self._left_ms(seal, leases))
             await self._write(seal, lambda: state.prepared_group(group.first) != prepared)
 
     async def _write(
@@ -116,7 +128,24 @@ class Proposals:
 
     def _clock_of(self, step: StepId) -> float:
         """A virtual machine that was suspended may know it only by its time of day."""
-        return now_s() + max(0.0, day_ahead_s() - self._day_ahead_s[step])
+        return now_s() + max(0.0, day_ahead_s() - self._at_the_grant[step].day_ahead_s)
+
+    async def _left_ms(self, seal: Seal | SealGroup, leases: list[Lease]) -> int:
+        """Returns what a seal may say once another machine's clock has been read too."""
+        if not (self._clocks and self._clocks.are_several and seal.lease_left_ms > 0):
+            return seal.lease_left_ms
+        state, expires_s = self._log.state, min(lease.expires_s for lease in leases)
+        grants = (self._at_the_grant[lease.step.id].readings for lease in leases)
+        earliest = min(
+            grants, key=lambda each: max((s for _, s in each.values()), default=-math.inf)
+        )
+
+        async def until_over() -> float:
+            await self._log.until(lambda: any(state.is_over(each.step.id) for each in leases))
+            return math.inf
+
+        left_s = expires_s - await race(self._clocks.latest_s(earliest, expires_s), until_over())
+        return math.floor(max(0, min(seal.lease_left_ms, 1000 * left_s)))
 
     async def _prepare(self, lease: Lease, save: Save) -> None:
         def judge() -> Seal | Refuse | None:
@@ -127,6 +156,8 @@ class Proposals:
             await self._commit(save, judge)
         self.commits_s = 2 * (now_s() - self._saves_s[save.step.id])
         del self._saves_s[save.step.id]  # as a `Refuse` may wait for ever for an earlier step
+        if isinstance(verdict, Seal):
+            verdict = replace(verdict, lease_left_ms=await self._left_ms(verdict, [lease]))
         await self._decide(save.step.id, verdict)
 
     async def _decide(self, step: StepId, verdict: Seal | Refuse) -> None:
@@ -140,7 +171,7 @@ class Proposals:
                 refuse = replace(verdict, signature=self._open[step].signature)
                 await self._reader.propose(refuse, reached="trunk.proposed")
         reach("trunk.decided")
-        del self._open[step], self._day_ahead_s[step]
+        del self._open[step], self._at_the_grant[step]
 
     async def _commit(self, entry: Save | Seal, is_settled: Callable[[], object]) -> None:
         self._hand_in(entry)

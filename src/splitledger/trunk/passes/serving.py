@@ -42,7 +42,7 @@ from splitledger.protocol.ports import (
     DeclinedError,
 )
 from splitledger.protocol.steps import MOST_NUMBER, StepId
-from splitledger.system.concurrency import day_ahead_s, now_s
+from splitledger.system.concurrency import now_s
 from splitledger.trunk.aggregation.states import OtherBitsError
 from splitledger.trunk.aggregation.versions import Versions
 from splitledger.trunk.coordination.attachment import Attachment
@@ -169,7 +169,7 @@ class Passes:
         A hospital may hang up instead, if it has no step for the grant. That costs no entry. On a
         cut link it cannot, and has no step to have refused either, so its silence counts instead.
         """
-        channel, granted_ahead_s = granted.channel, day_ahead_s()
+        channel, at_the_grant = granted.channel, self._proposals.read_the_clocks()
         hospital = channel.peer
         _require_ready(self._attachment.is_in_touch)
         # On a thin link, its keepalives may wait behind the payloads of its other steps.
@@ -184,7 +184,7 @@ class Passes:
         if not (submission := announced.submission):
             raise DeclinedError("forbidden")
         await self._check_submission(hospital, submission)
-        self._proposals.open(submission, granted_ahead_s)
+        self._proposals.open(submission, at_the_grant)
         granted.payloads.rank = granted.claim.rank
         return announced, submission
 
