@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.training import Training
+from splitledger.hospital.servers import Servers
 from splitledger.protocol.entries import Mark, Pause, Retire, Stop
 from splitledger.protocol.ports import DeclinedError
 from splitledger.trunk.passes.serving import Passes
@@ -31,12 +32,14 @@ LONG = Job(studies=(3_200_000,), trunk_servers=3, training=Training(round_steps=
 FORWARD_SLIPS = ["features", "non-finite"]
 
 
-def err_forward(alliance: Alliance, slip: Slip, at: range, servers: slice = slice(None)) -> list:
+def err_forward(
+    alliance: Alliance, slip: Slip, at: range, servers: slice = slice(None), size_bytes: int = 0
+) -> list:
     """These servers err in those of their passes, which they count together. Returns the errors."""
     passes, struck = itertools.count(), []
 
     def forward_slip(right: bytes) -> Slip | None:
-        if next(passes) not in at:
+        if size_bytes not in (0, len(right)) or next(passes) not in at:
             return None
         struck.append(right)
         return slip
@@ -69,11 +72,11 @@ def answering_only(*servers: str):
 
 @pytest.mark.parametrize("slip", FORWARD_SLIPS)
 @pytest.mark.parametrize("servers", [1, 2, 3])
-@pytest.mark.parametrize("at", [0, 65, 75], ids=["measuring", "settling", "scoring"])
-def test_one_wrong_number_at_the_end_changes_no_model_and_no_score(at, servers, slip) -> None:
+@pytest.mark.parametrize("size_bytes", [12, 16, 48], ids=["measuring", "settling", "scoring"])
+def test_one_wrong_number_at_the_end_changes_no_model_and_no_score(size_bytes, servers, slip):
+    """The size of a result tells what its pass is for."""
     with training(replace(LONG, trunk_servers=servers), has_statistics=True) as alliance:
-        run_until(alliance, lambda: len(alliance.oracle.replay.steps) > 32)
-        struck = err_forward(alliance, slip, range(at, at + 1))
+        struck = err_forward(alliance, slip, range(1), size_bytes=size_bytes)
         order(alliance, Stop(), for_s=0)
         assert ends_well(alliance) and struck
 
@@ -160,17 +163,18 @@ def test_a_rebuild_gets_past_a_settlement_that_an_earlier_release_filed_wrongly(
 
 def test_a_rebuild_does_not_take_the_only_ready_server_for_the_only_server() -> None:
     """It errs in the same way each time, so asking it twice shows nothing."""
-    with training(LONG) as alliance:
+    (patch, able), heard = answering_only("trunk-0"), Servers.heard
+    alone = mock.patch.object(
+        Servers, "heard", lambda own, _, zones: heard(own, sorted(able), zones)
+    )
+    with training(LONG) as alliance, patch, alone:
         [hospital], replay = alliance.hospitals, alliance.oracle.replay
         order(alliance, Pause(0))
-        for server in alliance.servers[1:]:
-            server.go_down(power=False)
-        run_for(alliance, 5)
         make_faulty(alliance, 0, "features")
         restart(hospital, is_wiped=True)
-        run_for(alliance, 10)
-        assert replay.sites[SITE].cursor[0] == 1
-        alliance.servers[1].come_up()
+        run_for(alliance, 6)
+        assert "a second trunk server beside trunk-0" in hospital.says()
+        able.add("trunk-1")
         run_until(alliance, lambda: replay.sites[SITE].cursor[0] == 2, within_s=60)
 
 

@@ -60,6 +60,12 @@ def note_start(credentials: Credentials) -> None:
         write_private(credentials.folder / _START_DIGEST, noted)
 
 
+def has_begun_with(credentials: Credentials, weights: bytes | None) -> bool:
+    """Whether these are the starting weights that `note_start` has noted."""
+    noted = read_line(credentials.folder / _START_DIGEST)
+    return weights is not None and noted == digest(weights).hex().encode()
+
+
 def matching(patterns: Sequence[str], names: Sequence[str]) -> list[str]:
     return [name for pattern in patterns for name in fnmatch.filter(names, pattern)]
 

@@ -11,6 +11,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.errors import BadInputError
 from splitledger.hospital.gate import kit_of
+from splitledger.hospital.job_records import has_begun_with
 from splitledger.hospital.origins import approved_plan
 from splitledger.identity.credentials import Credentials
 from splitledger.learning import own_statistics
@@ -40,7 +41,8 @@ def heir_in_kit(job: Job, root: Path, trunk: Path | None) -> Heir:
     if digest(part) != start.trunk.digest:
         raise BadInputError(f"{trunk} is not the trunk that the job in {root} starts from. {fix}")
     weights = own.starting_weights()
-    if (weights and private_digest(own.secret(), weights)) != start.parts.get(config.name):
+    is_filed = (weights and private_digest(own.secret(), weights)) == start.parts.get(config.name)
+    if not (is_filed or has_begun_with(own, weights)):  # which were rebuilt past a wrong step, say
         raise BadInputError(
             f"{own.start} is missing or damaged. Start the hospital, which puts that file there "
             "when the job begins, or restore its folder from a backup."
