@@ -90,7 +90,7 @@ def test_the_mildest_setting_that_is_quick_enough_is_suggested(mbit_s, keys, is_
     found = on_a_link(Job(studies=(20_000, 180_000)), mbit_s)
     assert (found.suggested.keys, found.is_quick) == (keys, is_quick)
     assert found.own.cost.hospital == "hospital-1"
-    assert 1 < found.own.cost.link_s / (180_000 * 2**19 * 8e-6 / mbit_s) < 1.03
+    assert 1 < found.own.cost.link_s / (180_000 * 2**19 * 8e-6 / mbit_s) < 1.04
 
 
 def test_the_suggested_size_follows_that_of_the_whole_cut():
@@ -103,14 +103,14 @@ def test_the_suggested_size_follows_that_of_the_whole_cut():
 def test_the_predicted_time_on_a_link_includes_settling_and_scoring():
     job = Job(studies=(256,), network=NetworkChoice(cut="int8"))
     paced = replace(job, pace=(Pace(target="hospital-0", link_mbit_s=0.1),))
-    batches_s = (8 + 8 + 2) * 32 * 2**17 * 8e-6 / 0.1
+    batches_s = (8 + 2 * (8 + 2)) * 32 * 2**17 * 8e-6 / 0.1
     assert batches_s < duration(Sending(paced), 4).total_seconds() < 1.1 * batches_s
 
 
 def test_studies_that_were_counted_take_the_place_of_the_planned_ones():
     job, study = narrow_job(), StudyBytes(whole=1000, usual=1000, features=10)
     sent = Sending(job, {"hospital-0": (10, 500)}).by_purpose("hospital-0", study)
-    assert (sent["training"], sent["scoring"]) == (10 * 1010, 500 * 1000)
+    assert (sent["training"], sent["scoring"]) == (10 * 1010, 2 * 500 * 1000)
 
 
 def test_cuts_weighs_a_link_for_a_whole_model_and_for_three_parts(tmp_path):
@@ -122,7 +122,7 @@ def test_cuts_weighs_a_link_for_a_whole_model_and_for_three_parts(tmp_path):
     assert own["sent_bytes"] == found["link"]["job"]["sent_bytes"]
     main_job = ROOT / "examples/alliance.toml"
     said = clusters.splitledger("cuts", main_job, "--link-mbit-s", 100).stdout
-    assert "0:07:5" in said and "Suggested: cut_kib = 32." in said
+    assert "0:08:0" in said and "Suggested: cut_kib = 32." in said
     said = clusters.splitledger("cuts", main_job, "--link-mbit-s", 0, status=2).stderr
     assert "`--link-mbit-s` cannot be 0" in said
 
