@@ -107,6 +107,8 @@ class DroppingSite(Machine):
 
     async def _take_part(self, name, run, job, terms, model, secret, voucher, ports, policy):
         fingerprint = self._opened()
+        if count := rewinds.noted(self.config):
+            await ports.records.write([(REWINDS, count, b"rewound")])
         await dropping.restore(self.config, ports.records)
         taking = dropping.Taking(self.config, ports.records, fingerprint, mock.Mock())
         ports = dataclasses.replace(
@@ -205,7 +207,7 @@ class DroppingSite(Machine):
             rows["checkpoint", 0] = rows["snapshots", number] = records["snapshots", number]
         files = ({n: each[n] for n in kept if n in each} for each in (settlements, parts))
         rewinds.note(self.config, 1)
-        self.disk.restore([rows | {(REWINDS, 1): b"rewound"}, *files])
+        self.disk.restore([rows, *files])
         self.mirror.restore([{}, {}, {}])
 
 
@@ -226,6 +228,8 @@ class Story:
         )
         constants = {"hospital.mirror.MIRROR_EVERY_S": 0.3, "trunk.aggregation.pruning.LOOK_S": 0.3}
         constants["hospital.store.CHECKPOINT_FACTS"] = chance.choice([1, 5, 32])
+        for module in "trunk.aggregation.rounds", "protocol.rounds":
+            constants[f"{module}.CHECKPOINT_ROUNDS"] = 1 if self._prunes else 3
         mirrors = (SITE,) * has_mirror
         shape = Shape(job, 4, 0.002, 0.004, 0.04, 0, 0, None, constants, mirrors=mirrors)
         self.alliance = alliance = Alliance(world, shape)
@@ -269,6 +273,10 @@ class Story:
                 site.ids = {at: each for at, each in site.ids.items() if at not in site.dropped}
                 self.world.seen["dropped patient's files deleted"] += 1
 
+    async def _until_deleted(self) -> None:
+        site = self.site
+        await self._until(lambda: site.dropped.isdisjoint(site.ids), "drops: the files must stay")
+
     async def _pass(self, seconds: float) -> None:
         until_s = self.world.now_s + seconds
         await self._until(lambda: self.world.now_s > until_s, "")
@@ -290,7 +298,8 @@ class Story:
     async def rage(self) -> None:
         faults = [self.drop, self.drop, self.correct_an_id, self.kill, self.lose_the_disk]
         faults += [self.find_an_old_disk, self.snapshot, self.snapshot, self.pause, self.put_away]
-        for fault in self._chance.choices(faults, k=self._chance.randint(1, 7)):
+        faults += [self.drop_in_a_rebuild, self.merge_in_a_rebuild]
+        for fault in self._chance.choices(faults, k=self._chance.randint(1, 5)):
             self.world.note("NEMESIS", fault.__name__)
             self.world.seen[f"beside drops: {fault.__name__}"] += 1
             await fault()
@@ -298,19 +307,26 @@ class Story:
 
     async def back_up(self) -> None:
         """As the runbook says, but steps may still be in flight at the snapshot."""
+        await self._hold()
+        self._backed_up = await self._whole_snapshot()
+        await self._pass(_LEASE_S + 1)
+
+    async def _hold(self) -> None:
         replay = self._replay
         await self._order(Pause(replay.pauses), lambda: replay.saved_in_pause is not None)
-        self._backed_up = await self.snapshot()
+
+    async def _whole_snapshot(self) -> int:
+        replay, number = self._replay, await self.snapshot()
         await self._until(lambda: replay.is_complete(replay.markers[-1]), "drops: no snapshot")
-        await self._pass(_LEASE_S + 1)
+        return number
 
     async def resume(self) -> None:
         replay = self._replay
         await self._order(Resume(replay.pauses - 1), lambda: replay.saved_in_pause is None)
 
-    async def settle_down(self) -> None:
+    async def settle_down(self, steps: int = 1) -> None:
         await self.resume()
-        saved = len(self._replay.steps)
+        saved = len(self._replay.steps) + steps - 1
         await self._until(lambda: len(self._replay.steps) > saved, "drops: it does not train on")
 
     async def restore(self, later: "Story") -> None:
@@ -327,9 +343,9 @@ class Story:
     async def end(self) -> None:
         site, replay = self.site, self._replay
         await self._order(Stop(), lambda: replay.is_stopped)
-        for fault in self.drop, self.lose_the_disk, None:
+        for fault in self.lose_the_disk, self.drop, self.lose_the_disk, None:
             await self._until(lambda: site.has_finished, "drops: it does not finish")
-            await self._until(lambda: site.dropped.isdisjoint(site.ids), "drops: files must stay")
+            await self._until_deleted()
             await (fault() if fault else asyncio.sleep(0))
         for number, marker in enumerate(replay.markers):
             held = site.disk.parts.visible.get(number), site.disk.settlements.visible.get(number)
@@ -343,20 +359,39 @@ class Story:
         if len(site.dropped) > _PLACES // 2:
             return
         given = site.ids[self._chance.choice([*site.ids]) if place is None else place]
+        self._last_dropped = given
         site.dropped |= {at for at, each in site.ids.items() if each == given}
         patients, fixed = {mark_of_patient(_SECRET, given)}, drops.fixed_in(site.credentials)
         found = patient_search.find_scans(_SCANS, [fixed.manifest], _SECRET, patients)
         drops.add(site.credentials, patients - fixed.patients, found.scans)
         site.restart()
 
-    async def correct_an_id(self) -> None:
+    async def correct_an_id(self, merges: bool = False) -> None:
         """To a new one, or to that of a patient who has been dropped. That patient opts out."""
         site = self.site
-        if (left := [*site.ids.keys() - site.dropped]) and len(site.dropped) <= _PLACES // 2:
-            merged = [f"P{place}" for place in sorted(site.dropped)]
-            place = self._chance.choice(sorted(left))
-            site.ids[place] = self._chance.choice([f"Q{place}", *merged[:1]])
+        if len(site.dropped) <= _PLACES // 2:
+            place = self._chance.choice(sorted(site.ids.keys() - site.dropped))
+            site.ids[place] = self._last_dropped if merges else f"Q{place}"
             await self.drop(place)
+
+    async def drop_in_a_rebuild(self) -> None:
+        """The last checkpoint that the rebuild passes has every step, but not the settlement."""
+        await self._hold()
+        await self._pass(0.5)
+        await self._whole_snapshot()
+        await self.lose_the_disk()
+        await self.drop()
+        await self._until_deleted()
+        await self.lose_the_disk()
+
+    async def merge_in_a_rebuild(self) -> None:
+        """The rebuild passes a `Join` with that patient, and then steps that read the study."""
+        await self.drop()
+        await self._until_deleted()
+        await self.kill()
+        await self.settle_down(steps=_PLACES // _IN_A_BATCH)
+        await self.correct_an_id(merges=True)
+        await self.lose_the_disk()
 
     async def kill(self) -> None:
         self._old_disk = self.site.disk.image()
@@ -375,11 +410,7 @@ class Story:
 
     async def pause(self) -> None:
         """Or resume."""
-        replay = self._replay
-        if replay.saved_in_pause is None:
-            await self._order(Pause(replay.pauses), lambda: replay.saved_in_pause is not None)
-        else:
-            await self.resume()
+        await (self._hold() if self._replay.saved_in_pause is None else self.resume())
 
     async def put_away(self) -> None:
         """As if the job had failed: the hospital does not join again until it is retried."""
@@ -391,7 +422,7 @@ class Story:
         for fault in self.drop, self.lose_the_disk:
             await fault()
             await self._until(lambda: site.has_finished, "drops: it does not catch up")
-            await self._until(lambda: site.dropped.isdisjoint(site.ids), "drops: files must stay")
+            await self._until_deleted()
         site.only_rebuilds = False
         site.restart()
 

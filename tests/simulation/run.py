@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 from splitledger.protocol import points
 from tests.signing import signing_by_hashes
-from tests.simulation import drops, flips
+from tests.simulation import flips
 from tests.simulation.aftermath import Aftermath
 from tests.simulation.credulous import Credulous
 from tests.simulation.machines import Alliance
@@ -82,6 +82,8 @@ def simulate(whole_seed: int, tracing: bool = False) -> Result:
     if seed in QUEUE_SEEDS:
         return _simulate_a_queue(whole_seed, world)
     if seed in DROP_SEEDS:
+        from tests.simulation import drops  # which brings PyTorch, as no other seed needs to
+
         world = drops.tell(whole_seed, tracing)
         seen, miss = +world.seen, world.nearest_miss
         return Result(whole_seed, world.failure, seen, world.now_s, 0.0, miss, world.trace)

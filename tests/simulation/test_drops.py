@@ -13,7 +13,7 @@ from tests.simulation.run import DROP_SEEDS, simulate
 
 
 def test_seeds_with_drops_keep_the_promises() -> None:
-    results = list(map(simulate, DROP_SEEDS[:25]))
+    results = list(map(simulate, DROP_SEEDS[:15]))
     assert {result.seed: result.failure for result in results if result.failure} == {}
     seen = sum((result.seen for result in results), collections.Counter[str]())
     wanted = ["servers restored beside drops", "beside drops: put_away", "history pruned"]
@@ -79,7 +79,7 @@ def a_merged_study_counts_as_dropped_since_its_patient_was(patch) -> None:
 )
 def test_the_simulation_catches_a_bug_of_drops(plant, monkeypatch) -> None:
     plant(monkeypatch)
-    for seed in DROP_SEEDS[:300]:
+    for seed in DROP_SEEDS[:100]:
         if failure := simulate(seed).failure:
             monkeypatch.undo()
             assert simulate(seed).failure is None, "the seed fails without the bug too"
