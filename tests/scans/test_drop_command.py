@@ -5,18 +5,21 @@ import shutil
 from pathlib import Path
 from unittest import mock
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
+from torch.utils.data import random_split
 
 from splitledger.config.files import write_toml
 from splitledger.config.node import load_node
+from splitledger.config.scans import Scans
 from splitledger.data import drops, own_studies, sides
 from splitledger.data.opening import open_held
 from splitledger.errors import BadInputError, LostPartError, NewDropError
 from splitledger.hospital import keeping
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
-from splitledger.jobs.drop import drop
+from splitledger.jobs.drop import drop, ids_in
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import encode
 from splitledger.protocol.steps import private_digest
@@ -123,6 +126,92 @@ def test_a_study_with_no_id_but_its_header_goes_with_the_study_that_has_both(kit
     kit.give_ids({5: "T1", 7: "T2"})
     kit.drop("T1")
     assert kit.in_a_later_job() == {*range(40)} - {5, 6}
+
+
+@pytest.mark.parametrize(
+    ("given", "ids", "theirs"),
+    [
+        ("P5", {5: "T1", 6: "T1"}, {5, 6}),  # by its header, where the table has another ID
+        ("P5", dict.fromkeys(range(20), "0"), {5}),  # but not where that is a placeholder
+        ("MRN-017", {5: "MRN-017", 6: "17", 7: "X17"}, {5, 6}),
+        ("1-23", {5: "1-23", 6: "01.23", 7: "124"}, {5, 6}),
+    ],
+)
+def test_the_studies_that_a_split_would_keep_together_go_together(kit, given, ids, theirs) -> None:
+    kit.give_ids(ids)
+    kit.drop(given)
+    assert kit.in_a_later_job() == {*range(40)} - theirs
+
+
+def test_a_register_may_have_spare_separators_but_no_second_column(tmp_path: Path) -> None:
+    (path := tmp_path / "register.csv").write_text('0017;\r\n;\r\n"1,234",,\r\n\tMRN-3\r\n')
+    assert ids_in(path) == ["0017", '"1,234"', "MRN-3"]
+    path.write_text("17\n18;2026-01-02")
+    with pytest.raises(BadInputError, match="line 2 has several cells"):
+        ids_in(path)
+
+
+ITEMS: list[int] = []
+IDS: dict[int, int] = {}  # that have been corrected
+
+
+def items(hospital: str) -> list[dict]:
+    pictures = {n: np.random.default_rng(n).random((1, 8, 8)) for n in ITEMS}
+    return [
+        {"image": picture, "label": [n % 2, n // 2 % 2], "patient": f"P{IDS.get(n, n)}"}
+        for n, picture in pictures.items()
+    ]
+
+
+def dealt_in_two(hospital: str) -> tuple:
+    return tuple(random_split(items(hospital), [0.7, 0.3]))
+
+
+def dealt_in_three(hospital: str) -> tuple:
+    return tuple(random_split(items(hospital), [0.6, 0.2, 0.2]))
+
+
+def with_a_dataset(kit: Kit, function: str, **more: object) -> None:
+    ITEMS[:] = range(40)
+    IDS.clear()
+    scans = Scans(dataset=f"{__name__}:{function}", cache=str(kit.home / "cache"), **more)
+    kit.job, kit.config = replace(kit.job, scans=scans), replace(kit.config, scans=scans)
+
+
+@pytest.mark.parametrize("change", ["dropped", "added"])
+@pytest.mark.parametrize("function", ["items", "dealt_in_two", "dealt_in_three"])
+def test_every_item_keeps_its_side_and_its_place_when_another_goes_or_comes(kit, function, change):
+    with_a_dataset(kit, function, **({"test_share": 0.3} if function == "items" else {}))
+    first = kit.join()
+    if change == "dropped":
+        kit.drop(gone := first.own.training[0].patient)
+        ITEMS.remove(int(gone[1:]))
+    else:
+        ITEMS.insert(0, 40)
+    for _ in range(2):
+        now = kit.join()
+        assert (now.digest, now.own.sides().scored) == (first.digest, first.own.sides().scored)
+    if function != "dealt_in_two":
+        now.own.turn_to_the_test()
+        used = {study.patient for study in first.own.training + first.own.held_out}
+        assert used.isdisjoint(study.patient for study in now.own.held_out)
+
+
+def test_items_whose_ids_have_been_corrected_are_dropped_or_kept_by_those(kit) -> None:
+    with_a_dataset(kit, "items")
+    first = kit.join()
+    gone, kept = (int(study.patient[1:]) for study in first.own.training[:2])
+    IDS.update({gone: 77, kept: 78})
+    assert kit.drop("P77").studies == {"first": (1, 0)}
+    ITEMS.remove(gone)
+    assert kit.open().digest == first.digest
+
+
+def test_a_patient_of_the_test_dataset_is_found_and_leaves_the_cache(kit) -> None:
+    with_a_dataset(kit, "dealt_in_three")
+    (own := kit.join().own).turn_to_the_test()
+    kit.drop(own.held_out[0].patient)
+    assert kit.cached() == 39
 
 
 def test_a_table_that_cannot_be_read_leaves_the_drop_in_doubt(kit) -> None:

@@ -26,9 +26,11 @@ from splitledger.config.job import Data, Disks, Job
 from splitledger.config.scans import Scans
 from splitledger.config.training import Training
 from splitledger.config.versions import NEWEST
-from splitledger.data import drops, patient_search
+from splitledger.data import drops, patient_search, sources
 from splitledger.data.cache import Known
 from splitledger.data.fingerprint import Fingerprint
+from splitledger.data.manifest import Entry as Listed
+from splitledger.data.manifest import Manifest
 from splitledger.data.own_studies import OwnStudies
 from splitledger.data.selection import Selection, mark_of_patient
 from splitledger.data.sides import Past
@@ -66,13 +68,22 @@ class _Studies(OwnStudies):
 
     def __init__(self, past: Past, listing: Listing) -> None:
         self.selection, self.origin = Selection(past, NEWEST.arithmetic), "scans"
-        self._listing, self._scans, self._balance = listing, _SCANS, {}
         files = {each.name: each.digest_file() for each in listing.studies}
         self.known = {name: Known(file, file, None, file, None) for name, file in files.items()}
         listed = {int(each.name): each for each in listing.studies}
         gone = self.selection.gone
         self.by_place = [None if at in gone else listed[at] for at in range(_PLACES)]
         self.training = [*filter(None, self.by_place)]
+
+    def manifest(self, contents, earlier: Manifest | None) -> Manifest:
+        def entry(study: Study, content: tuple[bytes, bytes]) -> Listed:
+            rows = self.selection.marks_of_rows([study.name])
+            patients = self.selection.patients_of(study, self.known)
+            return Listed(rows, (study.digest_file(),), patients, *content)
+
+        places = enumerate(self.by_place)
+        training = [entry(e, contents[at]) if e else earlier.training[at] for at, e in places]
+        return Manifest(training, [], frozenset(), ())
 
     def order(self) -> None:
         return None
@@ -254,7 +265,7 @@ class Story:
 
     @contextlib.contextmanager
     def _staged(self) -> Iterator[None]:
-        listed = mock.patch.object(patient_search, "_listed", lambda _: (self.site.listing(), ""))
+        listed = mock.patch.object(sources, "list_folder", lambda *_: self.site.listing())
         own = mock.patch.object(machines, "Hospital", self.site.hospital)
         with self.alliance.shape.constants_set(), signing_by_hashes(), listed, own:
             try:
@@ -361,9 +372,9 @@ class Story:
         given = site.ids[self._chance.choice([*site.ids]) if place is None else place]
         self._last_dropped = given
         site.dropped |= {at for at, each in site.ids.items() if each == given}
-        patients, fixed = {mark_of_patient(_SECRET, given)}, drops.fixed_in(site.credentials)
-        found = patient_search.find_scans(_SCANS, [fixed.manifest], _SECRET, patients)
-        drops.add(site.credentials, patients - fixed.patients, found.scans)
+        patients, fixed = {mark_of_patient(_SECRET, given): given}, drops.fixed_in(site.credentials)
+        found = patient_search.find_scans(_SCANS, SITE, [fixed.manifest], _SECRET, patients)
+        drops.add(site.credentials, patients.keys() - fixed.patients, found.scans)
         site.restart()
 
     async def correct_an_id(self, merges: bool = False) -> None:

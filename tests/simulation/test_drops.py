@@ -22,7 +22,7 @@ def test_seeds_with_drops_keep_the_promises() -> None:
 
 
 def studies_are_known_only_by_their_first_ids(patch) -> None:
-    patch.setattr(patient_search, "_theirs_in", lambda *_: [])
+    patch.setattr(patient_search._Search, "studies", lambda *_: [])
 
 
 def a_rewind_voids_what_a_drop_has_kept(patch) -> None:

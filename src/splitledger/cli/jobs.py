@@ -251,16 +251,16 @@ def drop(
     from splitledger.jobs import drop as dropping
     from splitledger.results.places import hospital_in
 
-    try:
-        lines = listed.read_text("utf-8-sig").splitlines() if listed else []
-    except UnicodeDecodeError:
-        raise BadInputError(f"{listed} is not text in UTF-8. Save it with one ID a line.") from None
-    ids = [*(patients or ()), *filter(str.strip, lines)]
+    ids = [*(patients or ()), *(dropping.ids_in(listed) if listed else ())]
     done = dropping.drop(config := hospital_in(kit, hospital), ids, anyway, wait_s)
     which = "the studies that were found" if done.doubt else "these patients"
     print(f"No job trains on {which} or scores them any more.")
     for name, (training, others) in done.studies.items():
         print(f"Job {name} had {training:,} of their studies to train on, and {others:,} held out.")
+    if done.unknown:
+        print(
+            f"No study has {done.unknown:,} of these IDs. Any later studies of theirs are left out."
+        )
     print("The cache no longer has their scans.")
     for name in done.idle:
         print(

@@ -1,7 +1,7 @@
 """The patients whom a hospital has dropped, and how far each of its jobs has taken that in.
 
 Each `splitledger drop` writes one *list*, which holds for all jobs. It has keyed IDs, and the
-digests of the files that were those patients', since an ID may be corrected or merged at any time.
+other IDs and the files that were found to be those patients', as any ID may be corrected.
 A list is named after its content and never changes. So copies are merged by copying the missing
 files, and no backup that is unpacked over a kit takes a drop back.
 

@@ -23,7 +23,7 @@ T = TypeVar("T")
 NAME = "studies.manifest"
 _DIGEST_BYTES = 16
 
-Scan = tuple[bytes, bytes]  # a patient's keyed ID, and the digest of a file of theirs
+Scan = tuple[bytes, bytes]  # a patient's keyed ID, and the digest of a file or another ID of theirs
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True):

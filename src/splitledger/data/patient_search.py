@@ -3,89 +3,165 @@
 A job knows each study by the IDs that it had when the job began. An ID may have been corrected
 since, in the table, in a header or in the PACS. So every row is looked up as it is now, and is
 matched to the jobs' studies by its name and by its file.
+
+The studies that a drawn split would keep with a patient's are that patient's here too. To take one
+too many costs a job one study, and to miss one breaks the promise to a patient.
 """
 
 import collections
 import contextlib
-from collections.abc import Iterator, Sequence, Set
+import logging
+from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from splitledger.config.scans import Scans
-from splitledger.data import sources
+from splitledger.data import patients, sources
 from splitledger.data.manifest import Entry, Manifest, Scan
-from splitledger.data.selection import mark_of_patient, mark_of_row
+from splitledger.data.selection import mark_of_digest, mark_of_patient, mark_of_row
+from splitledger.data.split import MAY_BE_NOBODY, MOST_ALIASES
 from splitledger.data.study import Study
 from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError, UnansweredError
 from splitledger.learning.tasks.findings import Findings
 
+log = logging.getLogger(__name__)
+
 _UNLABELLED = Wanted((), Findings(), (1, 1, 1), is_for_a_test=True, needs_splits=False)
 
 
 class Found(NamedTuple):
-    patients: frozenset[bytes]  # those who have a study
+    patients: frozenset[bytes]  # those whose very ID a study has
     scans: frozenset[Scan]
     doubt: str  # why there may be more
 
 
+class _Present(NamedTuple):
+    """A study as it is now."""
+
+    ids: list[str]  # beginning with the one that overrules
+    rows: Sequence[str]
+    files: Study | list[bytes]  # or what has yet to be read for its digest
+
+
 def find_scans(
-    scans: Scans | None, manifests: Sequence[Manifest], secret: bytes, patients: Set[bytes]
+    scans: Scans | None,
+    hospital: str,
+    manifests: Sequence[Manifest],
+    secret: bytes,
+    given: Mapping[bytes, str],
 ) -> Found:
-    """Returns the files that these patients have now, or had when some job listed them."""
+    """Returns the files and other IDs that these patients have, or had when a job listed them."""
     entries = [entry for each in manifests for entry in (*each.training, *each.others)]
-    theirs = [(patient, each) for each in entries for patient in patients & {*each.patients}]
-    listing, doubt = _listed(scans) if scans and scans.folder else (None, "")
-    present = [*_theirs_in(listing, secret, patients)] if listing else []
+    theirs = [(patient, e) for e in entries for patient in e.patients if patient in given]
+    present, doubt = _present_in(scans, hospital) if scans else ([], "")
+    search = _Search(present, secret, given)
+    found = frozenset(patient for patient, _ in theirs) | search.named
 
     owners = collections.defaultdict[bytes, set[bytes]](set)  # by row and by file
-    for patient, entry in present:
+    for patient, entry in (now := [*search.studies()]):
         for mark in *entry.rows, *entry.files:
             owners[mark].add(patient)
     for entry in entries if owners else ():
         marks = *entry.rows, *entry.files
         theirs += [(patient, entry) for mark in marks for patient in owners.get(mark, ())]
-    theirs += present
-    files = frozenset((patient, file) for patient, entry in theirs for file in entry.files)
-    return Found(frozenset(patient for patient, _ in theirs), files, doubt)
+    files = {(patient, file) for patient, entry in (*theirs, *now) for file in entry.files}
+    return Found(found, frozenset(files | search.aliases), doubt)
 
 
-def _listed(scans: Scans) -> tuple[sources.Listing | None, str]:
-    """Returns all rows' studies, or else what is wrong, and whatever was noted of a PACS."""
+def _present_in(scans: Scans, hospital: str) -> tuple[list[_Present], str]:
+    """Returns all studies, or else what is wrong, with whatever was noted of a PACS."""
     scans = replace(scans, only=None)
     try:
-        return sources.list_folder(scans, _UNLABELLED), ""
+        if scans.folder:
+            return _in_table(sources.list_folder(scans, _UNLABELLED)), ""
+        items = sources.patients_of_items(scans, hospital)
+        return [_Present([patient], (), files) for patient, files in items], ""
     except (BadInputError, UnansweredError) as error:
         doubt = str(error)
     with contextlib.suppress(BadInputError):
-        noted = replace(scans, skip_missing_files=True)
-        return sources.list_folder(noted, _UNLABELLED, asks_pacs=False), doubt
-    return None, doubt
+        if scans.dicomweb:
+            noted = replace(scans, skip_missing_files=True)
+            return _in_table(sources.list_folder(noted, _UNLABELLED, asks_pacs=False)), doubt
+    return [], doubt
 
 
-def _theirs_in(
-    listing: sources.Listing, secret: bytes, patients: Set[bytes]
-) -> Iterator[tuple[bytes, Entry]]:
-    """Yields each study of these patients. One that only its header names goes with that header."""
-    named: list[tuple[Study, set[bytes], bytes | None]] = []
-    by_header = collections.defaultdict[bytes | None, set[bytes]](set)
+def _in_table(listing: sources.Listing) -> list[_Present]:
+    found = []
     for study in listing.studies:
-        in_table = {mark_of_patient(secret, each) for each in (study.patient, study.in_path)}
-        in_header = None
+        ids = [study.patient, study.in_path]
         with contextlib.suppress(ValueError, FileNotFoundError, PermissionError):
-            in_header = mark_of_patient(secret, study.read_patient())
-        named.append((study, ids := {*filter(None, in_table)}, in_header))
-        if in_header:
-            by_header[in_header] |= patients & {*ids, in_header}
-    for study, ids, in_header in named:
-        owners = {each for each in (*ids, in_header) if each and each in patients}
-        for patient in owners if ids else by_header[in_header]:
-            rows = tuple(mark_of_row(secret, each) for each in listing.rows.get(study.name, ()))
-            yield patient, Entry(rows, _files_of(study), ())
+            ids.append(study.read_patient())
+        found.append(_Present(ids, listing.rows.get(study.name, ()), study))
+    return found
 
 
-def _files_of(study: Study) -> tuple[bytes, ...]:
+class _Search:
+    """Follows the links from the given IDs to the studies that have others."""
+
+    def __init__(self, present: list[_Present], secret: bytes, given: Mapping[bytes, str]) -> None:
+        self._secret, self._given = secret, given
+        spelt = {each for study in present for each in study.ids}
+        marks = {each: mark_of_patient(secret, each) for each in spelt}
+        # Each study with its IDs' marks, and with the spelling of the one that overrules.
+        self._studies = [
+            (study, [*dict.fromkeys(filter(None, map(marks.get, study.ids)))], first)
+            for study in present
+            if (first := next((each for each in study.ids if marks[each]), ""))
+        ]
+        every = {mark for _, ids, _ in self._studies for mark in ids}
+        self.named = frozenset(every & given.keys())
+        self.aliases = {*self._aliases()}
+
+    def _aliases(self) -> Iterator[Scan]:
+        """Yields the other IDs of their studies, but for those that stand for several patients."""
+        beside = collections.defaultdict[bytes, set[bytes]](
+            set
+        )  # by an ID, those that it overrules
+        under = collections.defaultdict[bytes, set[bytes]](set)  # and those that overrule it
+        for _, (first, *others), _ in self._studies:
+            beside[first].update(others)
+            for other in others:
+                under[other].add(first)
+        nobody = {mark_of_digest(self._secret, each) for each in MAY_BE_NOBODY if each}
+        self._shared = list[Scan]()  # of which only the studies with no other ID are theirs
+        for patient in self.named:
+            firsts = {e for e in under[patient] - nobody if len(beside[e]) <= MOST_ALIASES}
+            yield from ((patient, each) for each in firsts)
+            for other in {e for first in (patient, *firsts) for e in beside[first]} - {patient}:
+                if under[other] <= {patient, *firsts}:
+                    yield patient, other
+                elif len(under[other]) <= MOST_ALIASES:
+                    self._shared.append((patient, other))
+
+    def studies(self) -> Iterator[tuple[bytes, Entry]]:
+        """Yields each of their studies with its patient."""
+        by_any, by_first, by_form = (
+            collections.defaultdict[object, set[bytes]](set) for _ in "123"
+        )
+        for patient, mark in (*((each, each) for each in self._given), *self.aliases):
+            by_any[mark].add(patient)
+        for patient, mark in self._shared:
+            by_first[mark].add(patient)
+        for patient, spelt in self._given.items():
+            *forms, number = patients.alike(spelt)
+            for form in *filter(None, forms), ("its number", number):
+                by_form[form].add(patient)
+        for study, ids, spelt in self._studies:
+            sure = by_first.get(ids[0], set()).union(*(by_any.get(each, ()) for each in ids))
+            *forms, number = patients.alike(spelt)
+            keys = *forms, number, ("its number", patients.digest_of(spelt))
+            alike = set[bytes]().union(*(by_form.get(key, ()) for key in keys)) - sure
+            for patient in alike:
+                words = "Warning: a study of %r is dropped too, as that may be a spelling of %r."
+                log.warning(words, spelt, self._given[patient])
+            for patient in sure | alike:
+                rows = tuple(mark_of_row(self._secret, each) for each in study.rows)
+                yield patient, Entry(rows, _digests_of(study.files), ())
+
+
+def _digests_of(files: Study | list[bytes]) -> tuple[bytes, ...]:
     with contextlib.suppress(FileNotFoundError, PermissionError):
-        return tuple(filter(None, [study.digest_file()]))
+        return tuple(filter(None, [files.digest_file()] if isinstance(files, Study) else files))
     return ()

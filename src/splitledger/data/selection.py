@@ -114,30 +114,42 @@ class Selection:
     # Items of a `Dataset`.
 
     def items_among(
-        self, lengths: tuple[int, ...], read: Callable[[], Mapping[str, ItemKey]]
-    ) -> set[str] | None:
-        """Returns the names of the job's items, which may have moved, or None for all of them."""
+        self, lengths: tuple[int, ...], read: Callable[[bool], Mapping[str, ItemKey]]
+    ) -> dict[str, Split] | None:
+        """Returns the names of the job's items in the job's order, each with its side.
+
+        They may have moved, also to another `Dataset`, as `random_split` deals all anew once one
+        comes or goes. So `read` gives those of the test, or the others. None means that none has.
+        """
         if not self._manifest or (lengths == self._manifest.lengths and not self._dropped_rows):
             return None
-        found = {name: (file, self.marks_of([who])) for name, (file, who) in read().items()}
-        names, chosen = {self._mark(name): name for name in found}, set[str]()
-        unmatched = []
+        trained, named = {*self._manifest.training}, self._items_by_entry(items := read(False))
+        if any(entry in trained and entry not in named for entry in self._listed):
+            named = self._items_by_entry({**items, **read(True)})
+        found = (entry for entry in self._listed if entry in named)
+        return {named[entry]: "train" if entry in trained else "val" for entry in found}
+
+    def _items_by_entry(self, items: Mapping[str, ItemKey]) -> dict[Entry, str]:
+        """Matches by name and content, then by content, and then a corrected item by its name."""
+        found = {name: (file, self.marks_of([who])) for name, (file, who) in items.items()}
+        names, named = {self._mark(name): name for name in found}, dict[Entry, str]()
         for entry in self._listed:
             if found.get(name := names.get(entry.rows[0], "")) == (entry.files[0], entry.patients):
-                chosen.add(name)
-            else:
-                unmatched.append(entry)
-        free = collections.defaultdict[object, list[str]](list)
-        for name in reversed([name for name in found if name not in chosen]):
-            free[found[name]].append(name)
-        corrected = []
-        for entry in unmatched:
-            if alike := free[entry.files[0], entry.patients]:
-                chosen.add(alike.pop())
-            elif name := names.get(entry.rows[0], ""):
+                named[entry] = name
+        for compared in slice(2), slice(1):  # as its patient's ID may have been corrected
+            free, taken = collections.defaultdict[object, list[str]](list), {*named.values()}
+            for name in reversed([name for name in found if name not in taken]):
+                free[found[name][compared]].append(name)
+            for entry in [each for each in self._listed if each not in named]:
+                if alike := free[(entry.files[0], entry.patients)[compared]]:
+                    named[entry] = alike.pop()
+        taken = {*named.values()}
+        for entry in [each for each in self._listed if each not in named]:
+            if (name := names.get(entry.rows[0], "")) and name not in taken:
                 file, whose = found[name]
-                corrected += [name] if file is None or whose == entry.patients != () else []
-        return chosen.union(corrected)
+                if file is None or whose == entry.patients != ():
+                    named[entry] = name
+        return named
 
     # Studies.
 

@@ -17,6 +17,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from splitledger.config.scans import Scans, Split, line_for
+from splitledger.config.versions import NEWEST
 from splitledger.data import channels, dicom, identifiers, images, patients, pictures, variables
 from splitledger.data.decoders import raise_if_passing, why
 from splitledger.data.doubts import Doubts
@@ -425,17 +426,20 @@ def list_dataset(
     names = Names(scans, wanted)
     studies, problems, doubts = [], [], Doubts(wanted.is_protected)
     made, unread = datasets(scans, hospital, origin), list[Study]()
-    for kind, split, dataset in (each for each in made if each[1] in wanted.skipped):
-        names_of_items = (f"{kind} {index}" for index in range(len(dataset)))
-        unread += (Study(name, _NO_LABELS, split, _not_to_be_read, None) for name in names_of_items)
     fixed = [each for each in made if each[1] != "test" or wanted.arithmetic < 4]
     lengths = tuple(len(dataset) for *_, dataset in fixed)
-    chosen = selection.items_among(lengths, functools.partial(_items_in, fixed, scans, wanted))
-    for kind, split, dataset in (made := [each for each in made if each[1] not in wanted.skipped]):
-        is_fixed = any(kind == each[0] for each in fixed)
+    chosen = selection.items_among(
+        lengths, lambda of_test: _items_in(made[len(fixed) :] if of_test else fixed, scans, wanted)
+    )
+    for number, (kind, marked, dataset) in enumerate(made):
         for index in range(len(dataset)):
             name = doubts.study = f"{kind} {index}"
-            if is_fixed and not (selection.is_in_sides(name) if chosen is None else name in chosen):
+            split = _side_of(marked, (chosen or {}).get(name), is_fixed=number < len(fixed))
+            if split in wanted.skipped:
+                unread.append(Study(name, _NO_LABELS, split, _not_to_be_read, None))
+                continue
+            is_listed = selection.is_in_sides(name) if chosen is None else name in chosen
+            if number < len(fixed) and not is_listed:
                 continue
             try:
                 item = dataset[index]
@@ -456,6 +460,10 @@ def list_dataset(
             except Exception as error:
                 raise_if_passing(error)
                 problems.append(f"{name}: {why(error)}. Fix it, or leave it out.")
+    if chosen:
+        ranks = {name: rank for rank, name in enumerate(chosen)}
+        studies.sort(key=lambda study: ranks.get(study.name, len(ranks)))
+    made = [each for each in made if each[1] not in wanted.skipped]
     are_numbered = wanted.task.label_kind == "yes or no" and any(s.is_by_place for s in studies)
     for _, _, dataset in made if are_numbered and wanted.arithmetic_of_labels >= 3 else ():
         names.require_same_numbers(origin, dataset.class_numbers(isinstance(wanted.task, Classes)))
@@ -467,6 +475,34 @@ def list_dataset(
     rows = {each.name: [each.name] for each in studies}
     late = 0 if chosen is None or selection.gone else sum(lengths) - len(chosen)
     return listing._replace(rows=rows, lengths=lengths, late=late)
+
+
+def _side_of(marked: Split | None, in_job: Split | None, is_fixed: bool) -> Split | None:
+    """An item stays on the side on which its job has it. A draw keeps the sides by itself."""
+    is_right = in_job == "val" and marked == "test" and is_fixed  # before there was a test split
+    return in_job if marked and in_job and not is_right else marked
+
+
+def patients_of_items(scans: Scans, hospital: str) -> Iterator[tuple[str, list[bytes]]]:
+    """Yields each item's patient, with the digests that a job may know its scans by.
+
+    Only a network says which axis has the channels, so there is a digest for each reading.
+    """
+    for _, _, dataset in datasets(scans, hospital, f"`scans.dataset` ({scans.dataset})"):
+        for index in range(len(dataset)):
+            try:
+                patient = _patient_of(
+                    item := dataset[index], scans.patient_column, NEWEST.arithmetic
+                )
+                image = field_of(item, "image")
+                is_stacked = image is item and len(item) == 2  # it may have its mask
+                views = image if isinstance(image, list | tuple) else [image, *image[:is_stacked]]
+                arrays = [np.asarray(each, np.float32) for each in views]
+            except Exception as error:  # its file may have been deleted after an earlier drop
+                raise_if_passing(error)
+                continue
+            readings = [e for each in arrays for e in (each, each[None]) if e.ndim > 2]
+            yield patient, [*map(digest_picture, readings)]
 
 
 def _items_in(

@@ -20,6 +20,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
+from splitledger.config.scans import Split
 from splitledger.data import patients
 from splitledger.data.cache import Known
 from splitledger.data.sides import OF_PATIENTS, Mark, Past, Sides, as_tested, keyed
@@ -29,8 +30,9 @@ from splitledger.protocol.steps import digest
 Digest = Callable[[str], bytes | None]  # of a patient's ID
 
 _IN_WORDS = {"pixels": "pixels", "file": "file"}  # every other mark is a patient's
-_MAY_BE_NOBODY = {patients.digest_of(each) for each in ("0", *("9" * n for n in range(2, 13)))}
-_MOST_ALIASES = 10  # an overruled ID that more patients share is an anonymiser's
+MAY_BE_NOBODY = {patients.digest_of(each) for each in ("0", *("9" * n for n in range(2, 13)))}
+_IS_HELD_OUT: dict[Split | None, bool] = {"train": False, "val": True}
+MOST_ALIASES = 10  # an overruled ID that more patients share is an anonymiser's
 
 
 class Division(NamedTuple):
@@ -86,9 +88,9 @@ class Relations:
             drawn = {n for n, place in enumerate(places) if place == fold.number} - for_test
         held_out, kept_in, left_out, test = (set[str]() for _ in range(4))
         for number, group in enumerate(self.groups):
-            was = {each.name: past.own.is_held_out(self._own_marks(each)) for each in group}
-            unknown = (each for each in group if was[each.name] is None)
-            tested = {each.name for each in unknown if self._was_tested(each, past.own)}
+            noted = {each.name: self._side_in(past.own, each) for each in group}
+            was = {name: _IS_HELD_OUT.get(side) for name, side in noted.items()}
+            tested = {name for name, side in noted.items() if side == "test"}
             if group[0].is_held_out is not None:
                 held_out.update(each.name for each in group if each.is_held_out)
             elif False in was.values() or is_seen[number]:
@@ -162,8 +164,14 @@ class Relations:
         yield from self._content(study)
         yield self._keyed(Sides.name_mark(study.name))
 
-    def _was_tested(self, study: Study, own: Sides) -> bool:
-        return bool(own.is_held_out(map(as_tested, self._own_marks(study))))
+    def _side_in(self, record: Sides, study: Study) -> Split | None:
+        """Goes by its name only if no split has its picture, as an item's number may shift."""
+        for marks in self._content(study), [self._keyed(Sides.name_mark(study.name))]:
+            if (is_held_out := record.is_held_out(marks)) is not None:
+                return "val" if is_held_out else "train"
+            if record.is_held_out(map(as_tested, marks)):
+                return "test"
+        return None
 
     def _is_in(self, trained: Sides, group: list[Study]) -> bool:
         """A name may have been given to another scan, so it counts only as the last resort."""
@@ -297,7 +305,7 @@ def _telling(ids: dict[str, list[Mark]], arithmetic: int) -> dict[str, list[Mark
     for first, *others in filter(None, ids.values()):
         for other in others:
             overruled[first[1], other[0]].add(other)
-            if arithmetic < 2 or not (first[1] == other[1] or first[1] in _MAY_BE_NOBODY):
+            if arithmetic < 2 or not (first[1] == other[1] or first[1] in MAY_BE_NOBODY):
                 patients[other].add(first[1])
 
     @functools.cache
@@ -323,7 +331,7 @@ def _doubtful(ids: dict[str, list[Mark]]) -> Iterator[tuple[str, Mark]]:
         aliases[place, other].add(patient)
         agreement[place] += 1 if other == patient else -1
     for name, _, (place, other) in overruled:
-        if len(aliases[place, other]) <= _MOST_ALIASES:
+        if len(aliases[place, other]) <= MOST_ALIASES:
             yield name, (place, other)
             if agreement[place] > 0:
                 yield name, ("patient", other)

@@ -10,6 +10,7 @@ keeps it. This command does so only for a job that is finished, or that can neve
 import asyncio
 import contextlib
 import logging
+import re
 from collections.abc import Iterator, Sequence, Set
 from dataclasses import dataclass
 from pathlib import Path
@@ -29,17 +30,17 @@ from splitledger.hospital.gate import has_declined, kit_of
 from splitledger.hospital.starts import checkpoint_in
 from splitledger.identity.credentials import Credentials
 from splitledger.jobs import keeping
-from splitledger.jobs.queue_replica import QueueReplica
+from splitledger.jobs.queue_replica import known_jobs
 from splitledger.learning.network.approval import require_approved
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.queue import FIRST
 from splitledger.storage.files import files_in, is_in_use
-from splitledger.storage.queue_log import has_a_queue
 from splitledger.storage.records import records_to_check
 from splitledger.system.concurrency import now_s
 
 log = logging.getLogger(__name__)
 
+_SEPARATORS = ",; \t"
 _ANYWAY = "Nothing has changed. If that is right, add `--anyway`."
 
 
@@ -68,6 +69,7 @@ class Dropped:
     awaited: list[str]  # the others that have yet to
     lacking: str  # what a restored kit must still be given
     doubt: str  # why some of the patients' studies may not have been found
+    unknown: int  # how many of the IDs no study has
 
 
 def drop(config: NodeConfig, ids: Sequence[str], anyway: bool, wait_s: float) -> Dropped:
@@ -80,11 +82,12 @@ def drop(config: NodeConfig, ids: Sequence[str], anyway: bool, wait_s: float) ->
         raise BadInputError(f"{kit.read_from} has no `[scans]`, and so no patients. {_ANYWAY}")
     earlier = _dropped_so_far(own.folder)
     manifests = [job.listed for job in jobs if job.listed]
-    found = find_scans(kit.scans and kit.scans.of(kit.name), manifests, secret, marks.keys())
+    found = find_scans(kit.scans and kit.scans.of(kit.name), kit.name, manifests, secret, marks)
     theirs = Fixed(patients=frozenset(marks), scans=found.scans).marks()
+    known = earlier.patients | found.patients
+    unknown = [given for mark, given in marks.items() if mark not in known]
     if not anyway:
-        known = earlier.patients | found.patients
-        _require_known([given for mark, given in marks.items() if mark not in known], found.doubt)
+        _require_known(unknown, found.doubt)
         _require_some_left(jobs, earlier.marks() | theirs)
 
     for job in jobs:  # while the files may still be there, from which it was made
@@ -103,14 +106,29 @@ def drop(config: NodeConfig, ids: Sequence[str], anyway: bool, wait_s: float) ->
     idle, awaited = _take_in(kit, jobs, wait_s)
     dropping.clear_caches([kit, *(job.config for job in jobs)], theirs)
     counts = {job.name: _counts(job.listed, theirs) for job in jobs if job.listed}
-    return Dropped(counts, idle, awaited, _lacking_in(own.folder), found.doubt)
+    return Dropped(counts, idle, awaited, _lacking_in(own.folder), found.doubt, len(unknown))
+
+
+def ids_in(path: Path) -> list[str]:
+    """Reads a file with an ID on each line, which a spreadsheet may have saved."""
+    try:
+        lines = [line.strip(_SEPARATORS) for line in path.read_text("utf-8-sig").splitlines()]
+    except UnicodeDecodeError:
+        raise BadInputError(f"{path} is not text in UTF-8. Save it with one ID a line.") from None
+    for number, line in enumerate(lines, 1):
+        if re.search("[,;\t]", line) and not re.fullmatch('"[^"]*"', line):
+            raise BadInputError(
+                f"{path}: line {number} has several cells. Keep only the column of IDs, and put "
+                "quotation marks around an ID that contains a separator. Nothing has changed."
+            )
+    return [line for line in lines if line.strip('"')]
 
 
 def _marks_of(ids: Sequence[str], secret: bytes) -> dict[bytes, str]:
     if not ids:
         raise BadInputError("Name the patients by their IDs, or give a file of IDs to `--list`.")
     marks = {}
-    for given in map(str.strip, ids):
+    for given in (each.strip().strip(_SEPARATORS) for each in ids):
         try:
             patients.require_whole(given)
         except ValueError as error:
@@ -191,9 +209,8 @@ def _take_in(kit: NodeConfig, jobs: list[_Job], wait_s: float) -> tuple[list[str
     """Returns the jobs that still lack a checkpoint: the idle ones, and the others."""
     if not jobs:
         return [], []
-    queue = RunFolder(Path(kit.job).parent).queue
-    queued = QueueReplica(Path(str(kit.read_from))).queue.jobs if has_a_queue(queue) else []
-    removed, is_served = {each.run for each in queued if each.is_removed}, is_in_use(queue)
+    removed = {each.run for each in known_jobs(kit) if each.is_removed}
+    is_served = is_in_use(RunFolder(Path(kit.job).parent).queue)
     due, running = [], []
     for job in jobs:
         is_due = dropping.is_due(job.credentials)

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import load_job
-from splitledger.config.node import load_node, role_of
+from splitledger.config.node import NodeConfig, load_node, role_of
 from splitledger.config.zones import latest
 from splitledger.errors import BadInputError
 from splitledger.identity.certificates import Certificate
@@ -225,3 +225,10 @@ class QueueReplica(QueueLog):
     def has_joined(self) -> bool:
         """Whether some job is known to have taken this hospital with the secret that it has now."""
         return any(each.has_joined for each in self.servings) or self.credentials.has_joined()
+
+
+def known_jobs(kit: NodeConfig) -> list[Queued]:
+    """Returns the jobs as the kit last heard of them. A run's folder has no queue, and so none."""
+    if not (kit.read_from and has_a_queue(RunFolder(Path(kit.job).parent).queue)):
+        return []
+    return QueueReplica(Path(kit.read_from)).queue.jobs
