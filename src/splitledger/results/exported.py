@@ -4,11 +4,12 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 
 from splitledger.config.names import plain
 from splitledger.data import cells
-from splitledger.errors import BadInputError, FatalError, is_passing
+from splitledger.errors import BadInputError, is_passing
 from splitledger.learning.network.joined import TASK
 from splitledger.learning.packing import Packing
 from splitledger.learning.studies import Floats, Shape
@@ -21,6 +22,10 @@ from splitledger.learning.untrained import Untrained
 from splitledger.results.about import PROGRAM, about_of
 
 EXTERNAL = "external"  # the hospital's name, for the function that makes a `Dataset`
+NOT_FINITE = (
+    "the model gives NaN or infinity for this scan. Check that it is not blank, and is scaled as "
+    "in training. If every scan fails, use the model of an earlier snapshot."
+)
 _TASKS: dict[str, type[Task]] = {
     "Classes": Classes,
     "Findings": Findings,
@@ -97,15 +102,16 @@ class ExportedModel:
         return found
 
     def score(self, scans: Floats, as_logits: bool = False) -> Floats:
+        """Returns a row for each scan. The caller must leave out all but the `finite_rows`."""
         with torch.no_grad():
             logits = self.without_task(torch.tensor(scans).contiguous())
-        if not (predictions := self.network.task.predict(logits.double())).isfinite().all():
-            raise FatalError(
-                f"{self.path} gives NaN or infinity. Check that the scans are scaled as in "
-                "training."
-            )
+        predictions = self.network.task.predict(logits.double())
         found: Floats = (logits if as_logits else predictions).numpy()
         return found
+
+
+def finite_rows(scores: Floats) -> list[bool]:
+    return [bool(np.isfinite(row).all()) for row in scores]
 
 
 def task_nodes(graph: torch.fx.Graph) -> list[torch.fx.Node]:

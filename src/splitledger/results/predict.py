@@ -20,7 +20,7 @@ from splitledger.data.decoders import Decode, decoded
 from splitledger.data.headings import USUAL
 from splitledger.data.sheets import Sheet
 from splitledger.data.wanted import Wanted
-from splitledger.errors import BadInputError, FatalError
+from splitledger.errors import BadInputError
 from splitledger.learning import privacy, settling, untrained
 from splitledger.learning.studies import Floats, Shape
 from splitledger.learning.tasks.findings import Findings
@@ -28,7 +28,7 @@ from splitledger.learning.tensors import decode, from_wire
 from splitledger.protocol.models import NonFiniteError
 from splitledger.protocol.steps import digest
 from splitledger.results.about import ONLY_GREY
-from splitledger.results.exported import EXTERNAL, ExportedModel
+from splitledger.results.exported import EXTERNAL, NOT_FINITE, ExportedModel, finite_rows
 from splitledger.results.model import TrainedModel
 from splitledger.results.secret_order import in_secret_order
 from splitledger.system.whole_files import DRAFT, copy_whole, make_folder
@@ -147,10 +147,19 @@ async def predict(
             return scan
         return ONLY_GREY if untrained.is_grey(scan, model.network) else scan
 
-    async def score(scans: Floats) -> Floats:
-        if isinstance(model, ExportedModel):
-            return model.score(scans, as_logits)
-        return await _through_the_trunk(model, scans)
+    async def score(scans: Floats) -> list[Floats | str]:
+        """A server refuses a whole batch that is not finite, whose scans then go one by one."""
+        try:
+            if isinstance(model, ExportedModel):
+                rows = model.score(scans, as_logits)
+            else:
+                rows = await _through_the_trunk(model, scans)
+        except NonFiniteError:
+            if len(scans) == 1:
+                return [NOT_FINITE]
+            return [(await score(scan[None]))[0] for scan in scans]
+        pairs = zip(rows, finite_rows(rows), strict=True)
+        return [row if is_finite else NOT_FINITE for row, is_finite in pairs]
 
     size = model.batch_size if isinstance(model, ExportedModel) else model.job.batch_size
     shape = model.network.input_shape
@@ -163,7 +172,7 @@ async def predict(
                 readable = [
                     np.broadcast_to(each, shape) for _, each in batch if not isinstance(each, str)
                 ]
-                scores = iter([*await score(np.stack(readable))] if readable else [])
+                scores = iter(await score(np.stack(readable)) if readable else [])
                 for name, each in batch:
                     yield name, each if isinstance(each, str) else next(scores)
 
@@ -210,14 +219,8 @@ async def _through_the_trunk(model: TrainedModel, scans: Floats) -> Floats:
     noisy = privacy.noisy_scans(scans, model.job.privacy, model.secret, network.packing)
     given = network.images(noisy)
     activations = network.wire.pack(model.bottom.infer(weights, given), with_zeros=True)
-    try:
-        answer = await model.trunk.features(model.chosen, activations)
-        features = from_wire(answer, network.feature_shape)
-    except NonFiniteError:
-        raise FatalError(
-            "The trunk's output contains NaN or infinity. Check that the scans are scaled as in "
-            "training. If they are, this snapshot's trunk is at fault: choose another with "
-            "`--snapshot`."
-        ) from None
+    features = from_wire(
+        await model.trunk.features(model.chosen, activations), network.feature_shape
+    )
     logits = settling.logits_of(network, weights, features, model.bottom.skips(weights, given))
     return network.task.predict(logits.double()).numpy()  # as for `evaluate`, and its thresholds

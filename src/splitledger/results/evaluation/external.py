@@ -35,7 +35,7 @@ from splitledger.results.about import ONLY_GREY
 from splitledger.results.evaluation import tables
 from splitledger.results.evaluation.cohort import Cohort
 from splitledger.results.evaluation.subgroups import Grouping
-from splitledger.results.exported import EXTERNAL, ExportedModel
+from splitledger.results.exported import EXTERNAL, NOT_FINITE, ExportedModel, finite_rows
 
 Results = dict[str, Result]  # by finding
 
@@ -194,7 +194,9 @@ def _scored(
                     problems.append(f"{study.name}: {ONLY_GREY}")
             if not problems:
                 pictures, labels = map(np.stack, zip(*pairs, strict=True))
-                scored = torch.from_numpy(model.score(pictures)), torch.from_numpy(labels)
+                rows = zip(some, finite_rows(scores := model.score(pictures)), strict=True)
+                problems += (f"{each.name}: {NOT_FINITE}" for each, is_ok in rows if not is_ok)
+                scored = torch.from_numpy(scores), torch.from_numpy(labels)
                 batches.append(model.network.task.condense(*scored))
             tell(f"read {len(known):,} of {len(every):,} scans")
     if problems:

@@ -133,5 +133,6 @@ async def _results(model: TrainedModel, site: BottomAndHead, batch: int) -> byte
     except NonFiniteError:
         raise FatalError(
             f"Snapshot {model.chosen.number} gives NaN or infinity for held-out studies of "
-            f"{model.config.name}. Choose another with `--snapshot`."
+            f"{model.config.name}. Run `splitledger predict` on its scans, which names each that "
+            "fails, such as a blank one. If all fail, choose another with `--snapshot`."
         ) from None
