@@ -8,11 +8,12 @@ import pytest
 import torch
 from torch import nn
 from torch.nn import functional
+from torch.nn.utils import prune
 
 from splitledger import SplitNetwork
 from splitledger.config.versions import FOURTH
 from splitledger.errors import BadInputError
-from splitledger.learning.network.agreement import agreement_checks
+from splitledger.learning.network.agreement import agreement_checks, require_agreement
 from splitledger.learning.network.building import network_of
 from splitledger.learning.network.check import check_network
 from splitledger.learning.network.check_as_run import checks_as_run
@@ -104,9 +105,12 @@ class Switching(Model):
         return super().eval()
 
 
-def build(setting, habit, place):
+def build(setting, habit, place, by_hand=False):
     kind = Switching if habit in ("has its own eval", "merges", "swaps a layer") else Model
     model = kind(setting.findings, habit, place)
+    if by_hand:
+        head = nn.Sequential(model.code, model.out)
+        return SplitNetwork(bottom=model.stem, trunk=model.deep, head=head, input_shape=(1, 8, 8))
     return SplitNetwork(model=model, input_shape=(1, 8, 8), loss=model.loss)
 
 
@@ -301,3 +305,65 @@ def test_a_stored_jobs_results_follow_eval_and_its_nodes_do_not(habit, place, on
 
 def test_any_other_stored_job_is_scored_as_it_was():
     assert for_results(job := job_with("none").with_versions(FOURTH)) == (job, True)
+
+
+class OfTokens(nn.BatchNorm2d):
+    def forward(self, maps):
+        return super().forward(maps.contiguous()).flatten(2).mT.contiguous()
+
+
+def build_permuting(setting):
+    return SplitNetwork(
+        bottom=nn.Conv2d(1, 8, 3),
+        trunk=nn.Sequential(OfTokens(8), nn.Linear(8, 2), nn.Flatten()),
+        head=nn.Linear(72, setting.findings),
+        input_shape=(1, 8, 8),
+    )
+
+
+def test_a_model_is_not_refused_for_pytorchs_own_wrong_gradient_of_one_study():
+    require_agreement(network_of(job_of(build_permuting)), 1)
+
+
+def build_by_hand(setting, habit):
+    bottom = nn.Sequential(nn.Conv2d(1, 2, 8), nn.Flatten())
+    trunk, head = nn.Linear(2, 4), nn.Linear(4, setting.findings)
+    if habit == "prunes":
+        prune.identity(trunk, "weight")
+    else:
+        trunk.register_forward_hook(lambda _, __, out: left.update(features=out.detach()))
+        head.register_forward_pre_hook(lambda _, given: given[0] + left["features"])
+    return SplitNetwork(bottom=bottom, trunk=trunk, head=head, input_shape=(1, 8, 8))
+
+
+@pytest.mark.parametrize(
+    ("habit", "words"),
+    [("prunes", "keeps `weight`, .* `prune.remove`"), ("passes a global", "in a global")],
+)
+def test_a_refusal_names_the_true_cause(habit, words):
+    with pytest.raises(BadInputError, match=words):
+        check_network(job_of(build_by_hand, {"habit": habit}, {"outputs": "logits"}))
+
+
+def job_by_hand(habit):
+    options = {"habit": habit, "place": "trunk", "by_hand": True}
+    return job_of(build, options, studies=(8,), batch_size=8)
+
+
+@pytest.mark.parametrize(
+    "habit", ["asks by a method", "asks by a closure", "calls a dropout", "uses a held weight"]
+)
+def test_parts_that_were_taken_out_of_a_model_follow_it_too(habit):
+    check_network(job := job_by_hand(habit))
+    own = OneSite(job, SCANS, LABELS)
+    own.state = own.site.apply(own.state, own.step()[0], 0)
+    found = own.predictions(own.state)
+    program = export.as_program(own.model(own.state), own.trunk_part)
+    exported = torch.export.load(io.BytesIO(program)).module()
+    for _ in range(2):  # with dropout, no two calls would be alike
+        np.testing.assert_allclose(exported(torch.tensor(own.scans)), found, atol=1e-5)
+
+
+def test_a_weight_that_was_left_out_of_such_parts_is_named():
+    with pytest.raises(BadInputError, match=r"`Model\.shift` has a gradient"):
+        compare(job_by_hand("adapts by a method"))

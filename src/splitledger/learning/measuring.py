@@ -30,21 +30,21 @@ def add_passes(
         with torch.no_grad():
             found = part.train(weights, inputs, late_key, *[again] * bool(again)).statistics
         add_batch(means, part, weights, found, len(inputs))
-        if not (asked and redraws and unmeasured(means, part, weights)):
+        counts = zip(sorted(part.momenta), means[_STUDIES].tolist(), strict=True)
+        blank = {name for name, studies in counts if not studies}
+        if not (asked and redraws and unmeasured(blank, part, weights)):
             return
 
 
-def unmeasured(means: Tensors, part: Part, weights: Tensors) -> list[str]:
-    """Names the layers that training has used, but that no pass behind the `means` has run."""
+def unmeasured(blank: set[str], part: Part, weights: Tensors) -> list[str]:
+    """Names the layers of these `blank` statistics that need them, as training has used them."""
 
     def was_idle(layer: str) -> bool:
         own = [name for name in part.trained if name.rpartition(".")[0] == layer]
         return bool(own) and all(weights[name].equal(part.initial[name]) for name in own)
 
-    counts = dict(zip(sorted(part.momenta), means[_STUDIES].tolist(), strict=True))
-    if not (blank := {name for name, studies in counts.items() if not studies}):
-        return []
-    layers = {name.rpartition(".")[0] for name in blank - part.frozen_statistics()}
+    wanted = blank and blank - part.only_read - part.frozen_statistics()
+    layers = {name.rpartition(".")[0] for name in wanted}
     return sorted(layer for layer in layers if not was_idle(layer))
 
 

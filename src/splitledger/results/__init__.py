@@ -2,6 +2,8 @@
 
 Both start from a `TrainedModel` (`model.py`), which reaches the trunk in one of the two ways of
 `trunks.py`. `places.py` tells from the folder that a user names whose model it is, and which way.
+`mending.py` measures the norm layers that a snapshot has missed, and applies `as_written.py`, which
+scores a stored job's model as its own `eval` does.
 `rechecking.py` mends the offsets that release 0.3.0 gave a model with a summed loss.
 `true_labels.py` tells which findings only noise has trained.
 `as_predicted.py` compares an export with `predict`.

@@ -52,6 +52,7 @@ from splitledger.learning.studies import Studies
 from splitledger.protocol.models import Scores
 from splitledger.protocol.steps import digest
 from splitledger.results import places
+from splitledger.results.as_written import for_results
 from splitledger.results.model import OwnModel
 from splitledger.results.records import past_at, with_secret
 from splitledger.storage.files import exclusive, lock_path, write_durably
@@ -210,6 +211,7 @@ class KeptBaseline:
         origin = {"baseline": self.kind, "epoch": kept.epoch} | (
             {"hospital": alone} if alone else {}
         )
+        job = for_results(job, len(findings))[0]
         given = findings, network_of(job, len(findings)), own_part, origin
         return OwnModel(job, secret or mock_secret(job, "baseline"), *given), trunk_part
 

@@ -23,6 +23,7 @@ from splitledger.learning.offsets import Scored, slopes_by_study
 from splitledger.learning.settling import logits_of
 from splitledger.learning.tensors import decode, encode, from_wire
 from splitledger.learning.trunk import Trunk
+from splitledger.results.mending import mended
 from splitledger.results.model import OwnModel, TrainedModel
 
 _LARGEST_TRUSTED = 0.5  # offset, which changes the odds by less than a factor of 1.7
@@ -34,7 +35,9 @@ class UncheckableError(BadInputError):
 
 
 async def rechecked(model: TrainedModel, trunk_part: bytes | None = None) -> TrainedModel:
-    """Returns the model with sound offsets. Given the `trunk_part`, it asks no server."""
+    """Returns the model with sound offsets. Given the `mended` trunk's part, it asks no server."""
+    if trunk_part is None:
+        model, _ = mended(model)
     if not is_in_doubt(model):
         return model
     config = model.config

@@ -63,6 +63,7 @@ def export(
     """Write the trained model as PyTorch or ONNX. An operator gets the trunk, or the one model."""
     numerics.pin()
     from splitledger.results import places
+    from splitledger.results.mending import mended
     from splitledger.results.model import open_model
     from splitledger.results.one_model import open_one_model, operator_of_one_model
     from splitledger.results.rechecking import UncheckableError, rechecked
@@ -94,7 +95,8 @@ def export(
     async def write() -> None:
         async with open_model(folder, config, snapshot, from_disks, trunk_file=trunk) as model:
             stem = f"{model.config.name}-snapshot-{model.chosen.number}"
-            model, part = model.for_export(reveal_unlabelled), model.trunk_part(trunk)
+            model, part = mended(model.for_export(reveal_unlabelled), model.trunk_part(trunk))
+            assert part
             try:
                 model = await rechecked(model, part)
             except UncheckableError as doubt:  # `calibrate` needs the file

@@ -21,18 +21,19 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from splitledger.config.versions import FOURTH
+from splitledger.config.versions import FOURTH, THIRD
 from splitledger.errors import BadInputError, is_passing
 from splitledger.learning import draws
 from splitledger.learning.chains.sequences import BottomRun
 from splitledger.learning.losses import Loss
 from splitledger.learning.network.building import BuiltNetwork, as_received, blamed, fault
-from splitledger.learning.network.cutting import CutError, Logits, enter_eval
+from splitledger.learning.network.cutting import CutError, Logits, around_parts, put_in_eval
 from splitledger.learning.network.joined import as_one_module
 from splitledger.learning.network.modes import is_measured
 from splitledger.learning.network.parts import Part, place_of
 from splitledger.learning.network.recording import tensors_in
 from splitledger.learning.network.torch_draws import DrawsInAnyLayout, KeyedDraws
+from splitledger.learning.norms import mending_norms
 from splitledger.learning.tensors import Tensors, is_missing, pull_back, tensors_of
 
 _MOST_WITH_GRADIENTS = 4  # studies. More could take more memory than any node has been promised.
@@ -107,13 +108,15 @@ class _Model:
             for name, first in part.initial.items()
         }
         fixed = {names[name] for name in network.bottom.initial if network.choice.one_model}
-        weights = self.whole.named_parameters()
+        weights = {each: name for name, each in self.whole.named_parameters()}
+        for outer in (each for part in self._layers for each in around_parts(part)):
+            for name, each in outer.named_parameters(type(outer).__name__):
+                weights.setdefault(each, name)
         self.trained: Tensors = {
-            n: each for n, each in weights if each.requires_grad and n not in fixed
+            n: each for each, n in weights.items() if each.requires_grad and n not in fixed
         }
         if not training:  # only now, as a layer may then merge its weights
-            for each in self._layers:
-                enter_eval(each)
+            put_in_eval(self._layers)
 
     def __call__(self, scans: Tensor) -> Tensor:
         for norm, first in zip(self._norms, self._statistics, strict=False):
@@ -141,7 +144,8 @@ class _Trial:
     def run(self) -> None:
         """Raises `BadInputError`, which names the cause and the fix."""
         generators = random.getstate(), repr(np.random.get_state())
-        with torch.set_grad_enabled(self._has_gradients):
+        # A model that permutes its maps meets the faults of PyTorch's norms by itself.
+        with torch.set_grad_enabled(self._has_gradients), mending_norms(THIRD.arithmetic):
             try:
                 logits = self._model(self._scans)
             except RuntimeError:
@@ -197,8 +201,8 @@ class _Trial:
             if name not in in_parts and name != LOGITS and gradient.any():
                 raise self._fault(
                     f"`{name}` has a gradient in the whole model, but no part would train it",
-                    "Let the layer that uses this weight hold it, or move a cut so that one part "
-                    "has all its uses",
+                    "Let the layer that uses this weight hold it, and keep all its uses in one "
+                    "part. Or freeze it with `requires_grad_(False)`",
                 )
 
     def _slope_of_own_loss(self, logits: Tensor) -> Tensor | None:

@@ -7,6 +7,7 @@ asks for a common start. A trunk that knows a bottom can solve the activations f
 """
 
 import contextlib
+import copy
 import dataclasses
 import functools
 import math
@@ -191,6 +192,17 @@ def _check_modules(choice: NetworkChoice, network: SplitNetwork) -> None:
             raise fault(
                 choice, f"the {name} has weights that are not float32 on the CPU. Convert them."
             )
+        if made := [n for n, each in tensors_of(module).items() if not each.is_leaf]:
+            try:
+                copy.deepcopy(module)
+            except RuntimeError:
+                raise fault(
+                    choice,
+                    f"the {name} keeps `{made[0]}`, which is computed from its weights, and so "
+                    "cannot be copied. Compute it in `forward`, or use `torch.nn.utils."
+                    "parametrizations`, which has a `weight_norm`. After pruning, call "
+                    "`prune.remove`.",
+                ) from None
         for weight in module.parameters():
             if nn.parameter.is_lazy(weight):
                 raise fault(choice, f"the {name} has a lazy layer. Give every layer its sizes.")
@@ -454,6 +466,7 @@ class BuiltNetwork:
             forward = part.train(part.initial, given, skips=skips)
         output = forward.output
         part.keys_draws |= chance.has_drawn
+        part.note_statistics_left(forward, inputs, skips)
         # A write through `data` leaves the version as it was.
         part.copies_input |= given._version > 0 or not given.equal(inputs)
         is_batch = isinstance(output, Tensor) and output.dim() > 1 and len(output) == len(inputs)

@@ -94,7 +94,9 @@ def checks_of(job: Job, findings: int | None = None, node: str = "") -> list[Che
             return network.made_up_scans(_STUDIES)
         part, inputs = network.parts[parts - 1], values_after(parts - 1).detach().clone()
         skips = network.made_up_skips(part, _STUDIES)
-        return as_received(part.train(part.initial, inputs, "check", skips=skips).output)
+        fix = "A part gets only the output of the one before, and no tensor that is in a global."
+        with blamed(network.choice, f"the {part.name} fails on a batch of {_STUDIES}", fix):
+            return as_received(part.train(part.initial, inputs, "check", skips=skips).output)
 
     def given(parts: int, check: Callable[..., object], *first: object) -> Check:
         return lambda: check(*first, values_after(parts))

@@ -13,11 +13,10 @@ weight that a layer's hook uses, such as an adapter's, joins that layer's part.
 import collections
 import contextlib
 import difflib
-import itertools
 import math
 import operator
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -30,6 +29,7 @@ from splitledger.learning.network.modes import (
     Following,
     Switches,
     is_measured,
+    named_by_hooks,
     settings_in_eval,
 )
 from splitledger.learning.network.recording import (
@@ -216,17 +216,35 @@ class InParts(nn.Module):
 
 def enter_eval(module: nn.Module) -> None:
     """Calls `eval`, also that of a user's model or part inside, which `train` would pass over."""
-
-    def outermost(each: nn.Module) -> Iterator[nn.Module]:
-        if not type(each).__module__.startswith("splitledger."):
-            yield each
-        elif not isinstance(each, Piece):
-            yield from itertools.chain(*map(outermost, each.children()))
-
     module.eval()
-    for own in outermost(module):
+    for own in _users_modules(module, Piece):
         if own is not module and type(own).eval is not nn.Module.eval:
             own.eval()
+
+
+def around_parts(module: nn.Module) -> list[nn.Module]:
+    """Returns what the hooks of parts that were given by hand hold, such as the model of those."""
+    parts = _users_modules(module, Piece, Logits)
+    return [*dict.fromkeys(each for part in parts for each in named_by_hooks(part))]
+
+
+def _users_modules(module: nn.Module, *closed: type) -> Iterator[nn.Module]:
+    """Yields the outermost that are not splitledger's, and looks into no `closed` kind."""
+    if not type(module).__module__.startswith("splitledger."):
+        yield module
+    elif not isinstance(module, closed):
+        for child in module.children():
+            yield from _users_modules(child, *closed)
+
+
+def put_in_eval(parts: Collection[nn.Module]) -> None:
+    """Puts modules that are run as they are in `eval`, with whatever lies `around_parts`."""
+    own = {layer for part in parts for layer in part.modules()}
+    for part in parts:
+        enter_eval(part)
+        for each in around_parts(part):
+            if each.training and each not in own:
+                each.eval()
 
 
 def cut(

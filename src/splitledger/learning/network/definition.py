@@ -86,7 +86,7 @@ class Setting:
             servers are given a made-up number.
         key: What seeds torch's random numbers while the network is built. Your code does not need
             the key, and must not print it, because it may hold a hospital's secret.
-        arithmetic: The job's version of the arithmetic, which your code does not need either.
+        arithmetic: For splitledger's own use.
     """
 
     findings: int

@@ -143,15 +143,14 @@ def joined(
     """From scans to predictions, with the weights that it has now, and with any `offsets`."""
     from torch import nn
 
-    from splitledger.learning.network.cutting import enter_eval
+    from splitledger.learning.network.cutting import put_in_eval
     from splitledger.learning.network.old_sums import AddingInTurn
     from splitledger.learning.offsets import Shifting
     from splitledger.learning.outputs import AsLogits
     from splitledger.learning.tasks.task import Predicting
 
     in_order = layers_of(network)
-    for layer in in_order.values():
-        enter_eval(layer)
+    put_in_eval(in_order.values())
     if in_turn:
         in_order = OrderedDict(as_trained=AddingInTurn(nn.Sequential(in_order), in_turn))
     if outputs.kind != "logits":

@@ -14,16 +14,19 @@ import weakref
 from collections.abc import Collection, Iterable, Iterator
 from typing import Any, NamedTuple
 
+import torch
 from torch import nn
 from torch.nn.modules.batchnorm import _NormBase
 
 from splitledger.config.network import NetworkChoice, ScoredAsWritten
 from splitledger.config.versions import FOURTH
+from splitledger.learning.network.remembering import fingerprint, held_by
 from splitledger.learning.tensors import tensors_of
 
 Settings = dict[str, object]  # of one module, by the names of its attributes
 
 _UNSET = object()
+_DEEPEST = 3  # a hook, the arguments of a `partial`, and one of those
 
 
 class Following(NamedTuple):
@@ -55,7 +58,7 @@ def keep_frozen_in_eval(model: nn.Module) -> None:
             else:
                 is_kept = owner.training and _is_frozen(layer)
                 is_kept &= not any(each.training for each in layer.modules())
-            if is_kept:
+            if is_kept and not isinstance(layer, torch.jit.ScriptModule):  # whose copy forgets it
                 vars(layer)["train"] = functools.partial(_stay_in_eval, layer)
 
 
@@ -74,6 +77,17 @@ def is_measured(layer: nn.Module) -> bool:
     return isinstance(layer, _NormBase) and layer.track_running_stats
 
 
+def named_by_hooks(module: nn.Module) -> list[nn.Module]:
+    """Returns the modules that its hooks hold, as a method or a closure does, with their layers."""
+    hooks = ((*e._forward_pre_hooks.values(), *e._forward_hooks.values()) for e in module.modules())
+    held: list[object] = [hook for some in hooks for hook in some]
+    found: list[nn.Module] = []
+    for _ in range(_DEEPEST):
+        found += (each for each in held if isinstance(each, nn.Module))
+        held = [v for e in held if not isinstance(e, nn.Module) for v in held_by(e).values()]
+    return [*nn.ModuleList(found).modules()][1:]
+
+
 def settings_in_eval(model: nn.Module, opened: Collection[str]) -> dict[str, Settings]:
     """Returns the numbers and words that the `opened` modules change in `eval`, by module.
 
@@ -86,10 +100,10 @@ def settings_in_eval(model: nn.Module, opened: Collection[str]) -> dict[str, Set
     twin = copy.deepcopy(model)
     for weight in twin.parameters():  # an adapter of zeros would be merged without a trace
         weight.detach().add_(0.01)
-    before = {name: each.detach().clone() for name, each in tensors_of(twin).items()}
+    before = {name: fingerprint(each) for name, each in tensors_of(twin).items()}
     twin.eval()
     after = tensors_of(twin)
-    made = [name for name, each in after.items() if not before.get(name, each + 1).equal(each)]
+    made = [name for name, each in after.items() if before.get(name) != fingerprint(each)]
     found: dict[str, Settings] = {}
     for name, layer in twin.named_modules():
         is_its_own = name not in {"", *opened} and _has_own_modes(layer)
@@ -98,7 +112,7 @@ def settings_in_eval(model: nn.Module, opened: Collection[str]) -> dict[str, Set
             found[name] = {
                 key: value
                 for key, value in vars(layer).items()
-                if _is_a_setting(value) and vars(layers[name]).get(key, _UNSET) != value
+                if _is_a_setting(value) and repr(vars(layers[name]).get(key, _UNSET)) != repr(value)
             }
     return found
 

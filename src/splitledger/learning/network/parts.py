@@ -35,18 +35,18 @@ from torch.nn.utils.stateless import _reparametrize_module
 from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_map
 
-from splitledger.config.versions import FIRST, SECOND
+from splitledger.config.versions import FIRST, FOURTH, SECOND
 from splitledger.errors import BadInputError
 from splitledger.learning.chains import sequences
 from splitledger.learning.chains.routing import using_chains
 from splitledger.learning.chains.sequences import BottomRun
 from splitledger.learning.chains.tiles import FirstLayer
-from splitledger.learning.network.cutting import Piece, enter_eval, keeping_autocast
+from splitledger.learning.network.cutting import Piece, around_parts, enter_eval, keeping_autocast
 from splitledger.learning.network.definition import PartName
 from splitledger.learning.network.isolation import alone
-from splitledger.learning.network.modes import Switches
+from splitledger.learning.network.modes import Switches, is_measured
 from splitledger.learning.network.projections import Narrowed
-from splitledger.learning.network.torch_draws import LateKey, NoDraws, draws_of
+from splitledger.learning.network.torch_draws import KeyedDraws, LateKey, NoDraws, draws_of
 from splitledger.learning.network.views import ViewsBottom
 from splitledger.learning.norms import mending_norms
 from splitledger.learning.tensors import Tensors, pull_back
@@ -55,6 +55,7 @@ Skips = Sequence[Tensor]
 
 _USUAL_MOMENTUM = 0.1  # for a layer that asks for a plain average, which would never forget
 _PLACE = "_place_in_network"  # an attribute of each layer, such as "trunk.norm1"
+_IN_EVAL = "_switches_of_part"  # an attribute of each copy
 _CALLS = "calls"  # beside a layer's statistics: how often it ran in the pass, if more than once
 _this_pass = threading.local()
 
@@ -99,6 +100,9 @@ class Part:
         self.has_skips = isinstance(module, Piece | Narrowed | ViewsBottom) and module.has_skips
         self.keys_draws = self.copies_input = True  # unless it trusts its trial
         self.takes_channels_last = True  # until a pass has shown otherwise
+        # The statistics that a trial left as they were, by whether it used them.
+        self.only_read: set[str] = set()
+        self.passed_over: set[str] = set()
         for place, layer in module.named_modules(prefix=name):
             vars(layer)[_PLACE] = place
         # Code that reaches round its thread's copy must fail, and not compute with old weights.
@@ -106,9 +110,12 @@ class Part:
             weight.data = torch.empty(0)
         self._hollow = module
         reaches_round = any(isinstance(e, Piece) and e.reaches_round for e in module.modules())
+        around = around_parts(module) if is_users and follows_modes else []
+        reaches_round |= bool(around) and arithmetic > FOURTH.arithmetic
         self._reached = weights if reaches_round else {}  # which every copy shares with the model
         self._follows_modes = is_users and follows_modes
-        layers = module.modules() if self._follows_modes and not self._is_all_plain else ()
+        own = set(module.modules())  # a norm layer outside it has no statistics
+        layers = (each for each in around if each in own or not is_measured(each))
         self._in_eval = Switches((each, {"training": False}) for each in layers)
         places = (
             module.named_parameters(remove_duplicate=False),
@@ -151,7 +158,7 @@ class Part:
         again = {
             f"{layer}.{_CALLS}": torch.tensor([float(n)]) for layer, n in calls.items() if n > 1
         }
-        return PartPass(outputs, trained, statistics | again, taken, self._going_backward)
+        return PartPass(outputs, trained, statistics | again, taken, self._going_backward, {*calls})
 
     def infer(self, weights: Tensors, inputs: Tensor, skips: Skips = ()) -> Tensor:
         with torch.no_grad():
@@ -189,6 +196,17 @@ class Part:
             calls = float(measured.get(f"{name.rpartition('.')[0]}.{_CALLS}", 1))
             state[name].lerp_(measured[name], 1 - (1 - momentum) ** calls)
 
+    def note_statistics_left(self, trial: "PartPass", inputs: Tensor, skips: Skips) -> None:
+        """Tells the layers that a trial has skipped from those that `forward` keeps frozen."""
+        first = self.initial
+        still = {name for name in self.momenta if trial.statistics[name].equal(first[name])}
+        if entered := {name for name in still if name.rpartition(".")[0] in trial.norms_run}:
+            both = first, first | {name: 1.5 * first[name] + 0.5 for name in entered}
+            with KeyedDraws():
+                usual, other = (self.train(e, inputs.clone(), skips=skips).output for e in both)
+            self.only_read = set() if usual.equal(other) else entered
+        self.passed_over = still and still - self.only_read - self.frozen_statistics()
+
     def frozen_statistics(self) -> set[str]:
         """Those that no pass measures, as their layer has no momentum or is kept in `eval`."""
         layers = dict(self.own_module().named_modules(prefix=self.name))
@@ -212,7 +230,10 @@ class Part:
 
     def _copy(self) -> nn.Module:
         with alone(self.is_users):  # as a pass that scores puts the original in `eval`
-            return copy.deepcopy(self._hollow, {id(each): each for each in self._reached.values()})
+            shared = {id(each): each for each in self._reached.values()}
+            module, in_eval = copy.deepcopy((self._hollow, self._in_eval), shared)
+        vars(module)[_IN_EVAL] = in_eval
+        return module
 
     def _call(
         self,
@@ -241,8 +262,7 @@ class Part:
         own = dict(zip(self.initial, lent.values(), strict=True)) if self._reached else {}
         exchanged = {id(each): own[name] for name, each in self._reached.items()}
         reaching = _Exchanging(exchanged) if exchanged else contextlib.nullcontext()
-        modes = contextlib.nullcontext() if training else self._in_eval.thrown()
-        with alone(self.is_users), self._kernels(), chance, lending, reaching, modes:
+        with alone(self.is_users), self._kernels(), chance, lending, reaching:
             is_plain = training and self.name != "head" and self._has_no_users_code()
             if isinstance(through, BottomRun):
                 output = through(module, given[0], is_plain)
@@ -357,11 +377,14 @@ class _EnteringEval(nn.Module):
             layer.train(False)
             for each, mode in modes.items():
                 each.training = mode
-        if not self.training and self._calls_eval:
+        if self.training:
+            return self.module(*given)
+        if self._calls_eval:
             enter_eval(self.module)
-        elif not self.training:
+        else:
             self.module.train(False)
-        return self.module(*given)
+        with vars(self.module)[_IN_EVAL].thrown():
+            return self.module(*given)
 
 
 class PartPass:
@@ -372,8 +395,9 @@ class PartPass:
         statistics: Tensors,
         taken: Skips,
         going_backward: Callable[[], contextlib.AbstractContextManager[None]],
+        norms_run: set[str],
     ) -> None:
-        self._going_backward = going_backward
+        self._going_backward, self.norms_run = going_backward, norms_run
         self.output, *self.skips = outputs
         self.skip_gradients: dict[int, Tensor] = {}  # of those that it took, by their places
         self._taken = {str(place): skip for place, skip in enumerate(taken) if skip.requires_grad}

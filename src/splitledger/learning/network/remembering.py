@@ -142,11 +142,12 @@ def _reached(thing: object, name: str, seen: dict[int, object]) -> Iterator[tupl
         yield name, thing
         if isinstance(thing, tuple | Iterator):  # neither can be prolonged
             yield name, operator.length_hint(thing)
-        for key, inner in _held_by(thing).items():
+        for key, inner in held_by(thing).items():
             yield from _reached(inner, f"{name}.{key}", seen)
 
 
-def _held_by(thing: object) -> dict[Any, object]:
+def held_by(thing: object) -> dict[Any, object]:
+    """Returns what it holds itself, as an attribute or an item, in a closure or as a global."""
     match thing:
         case dict():
             return dict(thing)
@@ -173,9 +174,9 @@ def _held_by(thing: object) -> dict[Any, object]:
         case type():
             return dict(vars(thing)) if _is_users(thing.__module__) else {}
         case nn.Module() | Task() | SimpleNamespace() | argparse.Namespace():
-            return _held_by(type(thing)) | vars(thing)
+            return held_by(type(thing)) | vars(thing)
         case _ if _is_users(type(thing).__module__):
-            own = _held_by(type(thing))
+            own = held_by(type(thing))
             slots = (n for n, each in own.items() if isinstance(each, MemberDescriptorType))
             own |= {name: getattr(thing, name, None) for name in slots}
             return own | getattr(thing, "__dict__", {})

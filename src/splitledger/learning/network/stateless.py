@@ -13,6 +13,7 @@ from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _NormBase
 
 from splitledger.learning.network.agreement import move_weights
+from splitledger.learning.network.cutting import put_in_eval
 from splitledger.learning.network.definition import SplitNetwork
 from splitledger.learning.network.joined import layers_of
 from splitledger.learning.network.remembering import fingerprint, is_close
@@ -42,7 +43,7 @@ def kept_by_forward(build: Callable[[], SplitNetwork], scans: Tensor) -> str | N
 
     others = scans**3  # not a multiple, which a model that scales each scan would undo
     (forward, model), spare = fresh(), fresh()
-    scored = logits(spare[0].eval())
+    scored = logits(_scoring(spare[0]))
     # It may keep something of the first batch that it sees, and of no later one.
     other, its_model = fresh()
     its_first = _state(its_model)
@@ -52,7 +53,7 @@ def kept_by_forward(build: Callable[[], SplitNetwork], scans: Tensor) -> str | N
     logits(forward, others)
     trained_again, after_three = logits(forward), _state(model)
     # Whatever is only the last batch's, as a map that is kept for a picture is, may do no harm.
-    is_harmless = is_close(trained, trained_again) and is_close(scored, logits(forward.eval()))
+    is_harmless = is_close(trained, trained_again) and is_close(scored, logits(_scoring(forward)))
     is_harmless &= is_close(trained, begun_otherwise)
     weights = dict(model.named_parameters())
     for name, value in after_three.items():
@@ -75,6 +76,11 @@ def kept_by_forward(build: Callable[[], SplitNetwork], scans: Tensor) -> str | N
         if changed := [name for name in weights if fingerprint(weights[name]) != before[name]]:
             return f"`{changed[0]}`"
     return None
+
+
+def _scoring(forward: nn.Module) -> nn.Module:
+    put_in_eval([*forward.children()])
+    return forward.eval()
 
 
 def _state(model: nn.Module) -> dict[str, object]:
