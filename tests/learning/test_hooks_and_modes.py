@@ -6,6 +6,7 @@ import io
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 from torch import nn
 from torch.nn import functional
 from torch.nn.utils import prune
@@ -20,7 +21,7 @@ from splitledger.learning.network.check_as_run import checks_as_run
 from splitledger.learning.network.modes import keep_frozen_in_eval
 from splitledger.learning.tensors import decode, encode, tensors_of
 from splitledger.results import export
-from splitledger.results.as_written import for_results
+from splitledger.results.as_written import choice_for_results, for_results
 from tests.learning.one_site import OneSite, job_of
 
 SCANS = np.random.default_rng(0).normal(size=(8, 1, 8, 8))
@@ -367,3 +368,9 @@ def test_parts_that_were_taken_out_of_a_model_follow_it_too(habit):
 def test_a_weight_that_was_left_out_of_such_parts_is_named():
     with pytest.raises(BadInputError, match=r"`Model\.shift` has a gradient"):
         compare(job_by_hand("adapts by a method"))
+
+
+def test_a_newcomer_fits_to_the_weights_that_a_stored_trunk_has():
+    stored = (job := job_with("adapts by a method")).with_versions(FOURTH)
+    fitting = network_of(replace(job, network=choice_for_results(stored)))
+    assert fitting.trunk.initial.keys() == network_of(stored).trunk.initial.keys()

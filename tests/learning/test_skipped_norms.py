@@ -10,6 +10,7 @@ from splitledger import SplitNetwork
 from splitledger.config.versions import FOURTH
 from splitledger.learning import own_statistics
 from splitledger.learning.network.building import network_of
+from splitledger.learning.settling import statistics_batches
 from splitledger.learning.tensors import decode, encode
 from splitledger.results import mending
 from splitledger.results.model import TrainedModel
@@ -68,3 +69,8 @@ def test_a_stored_jobs_missing_statistics_are_measured_for_its_results(monkeypat
     monkeypatch.setattr(mending, "_site_of", lambda _: None)
     assert decode(mending.mended(model, part)[1]).keys() == before.keys()
     assert f"`{changed[0].removesuffix('.running_var')}`" in caplog.text
+
+
+def test_a_trunk_that_skips_norm_layers_is_measured_on_all_the_last_batches():
+    assert statistics_batches(job := job_of(build)) == 32
+    assert statistics_batches(job.with_versions(FOURTH)) == 8

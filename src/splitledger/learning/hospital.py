@@ -96,7 +96,7 @@ class BottomAndHead:
         trunk = self._network.trunk
         self.trunk_gradient_bytes = sum(trunk.initial[name].nbytes for name in trunk.trained)
         self.has_trunk_statistics = self._network.has_own_statistics
-        self.statistics_batches = settling.statistics_batches(job)
+        self.statistics_batches = settling.statistics_batches(job, len(studies.findings))
         self.settles = settling.is_done_in(job)
         self._order = SampleOrder(job, name, secret, studies.order)
         self._has_zeros_sent = functools.partial(has_zeros_sent, job, name)

@@ -20,7 +20,7 @@ from splitledger.config.versions import FOURTH, SECOND, THIRD
 from splitledger.learning import draws, pooling, salts, untrained
 from splitledger.learning.drift import FEWEST_STUDIES, Metric, checked_offsets
 from splitledger.learning.measuring import add_batch
-from splitledger.learning.network.building import BuiltNetwork
+from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.joined import OFFSETS
 from splitledger.learning.network.parts import Part, Skips
 from splitledger.learning.offsets import Scored, fit_offsets, shifted
@@ -94,12 +94,15 @@ def most_batches(network: BuiltNetwork, job: Job, fits_offsets: bool) -> int:
     return most
 
 
-def statistics_batches(job: Job) -> int:
+def statistics_batches(job: Job, findings: int | None = None) -> int:
     """Returns on how many of the last batches the trunk's statistics are measured.
 
-    More gain nothing, and each is uploaded for every score: see journal/counting-bytes.md.
+    More gain nothing, and each is uploaded for every score: see journal/counting-bytes.md. Only a
+    trunk that skips some norm layers in a pass, as one with experts does, needs all.
     """
     if job.versions.arithmetic <= THIRD.arithmetic:
+        return MEASURED_BATCHES
+    if job.versions.arithmetic > FOURTH.arithmetic and network_of(job, findings).trunk.passed_over:
         return MEASURED_BATCHES
     return min(MEASURED_BATCHES, max(_FEWEST_MEASURED, -(-_MEASURED_STUDIES // job.batch_size)))
 

@@ -39,7 +39,7 @@ from splitledger.protocol.disk_needs import (
     spelt,
 )
 from splitledger.protocol.groups import bytes_for_groups
-from splitledger.protocol.models import ModelError, TrunkSizes
+from splitledger.protocol.models import ModelError, NonFiniteError, TrunkSizes
 from splitledger.protocol.rounds import history_bytes
 from splitledger.system.allocator import give_back_freed_memory
 from splitledger.trunk.aggregation.versions import LATELY_KEPT, SCORERS_KEPT
@@ -228,7 +228,7 @@ def on_one_machine(job: Job, root: Path, cores: int, counts: Counts | None = Non
 def _time_in_words(sending: Sending, cores: int) -> str:
     try:
         return f"On {cores} idle cores, the run takes about {duration(sending, cores)}."
-    except ModelError as error:  # as when a worker is killed, which the run itself would outlast
+    except (ModelError, NonFiniteError) as error:  # a killed worker, say, which the run outlasts
         return f"The run's time could not be estimated ({error})."
 
 

@@ -13,17 +13,24 @@ import torch
 from msgspec.structs import replace
 
 from splitledger.config.job import Job
-from splitledger.config.network import STAND_IN, ScoredAsWritten
+from splitledger.config.network import STAND_IN, NetworkChoice, ScoredAsWritten
 from splitledger.config.versions import FOURTH
 from splitledger.learning.network.building import as_received, network_of
 from splitledger.learning.network.constants import stirred
 
 
+def choice_for_results(job: Job) -> NetworkChoice:
+    """Returns a choice that has the job's weights in any arithmetic, and follows `eval`."""
+    if job.versions.arithmetic > FOURTH.arithmetic or job.network.build == STAND_IN:
+        return job.network
+    return ScoredAsWritten(**msgspec.structs.asdict(job.network))
+
+
 def for_results(job: Job, findings: int | None = None) -> tuple[Job, bool]:
     """Returns the job to score and export with, and whether a trunk server scores as it does."""
-    if job.versions.arithmetic > FOURTH.arithmetic or job.network.build == STAND_IN:
+    if (choice := choice_for_results(job)) is job.network:
         return job, True
-    own = replace(job, network=ScoredAsWritten(**msgspec.structs.asdict(job.network)))
+    own = replace(job, network=choice)
     then, now = network_of(job, findings), network_of(own, findings)
     inputs, differing = then.made_up_scans(2), []
     for old, new in zip(then.parts, now.parts, strict=True):

@@ -36,6 +36,7 @@ from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import TRUNK
 from splitledger.protocol.models import NonFiniteError, Scores
 from splitledger.protocol.steps import digest
+from splitledger.results.as_written import choice_for_results
 from splitledger.results.model import OwnModel
 from splitledger.results.trunks import choose_in
 
@@ -95,14 +96,14 @@ def fit(
     if job.start:  # a rate of 0 kept the earlier run's weights, which this hospital has not got
         bottom, head = training.bottom_learning_rate or None, training.head_learning_rate or None
         training = replace(training, bottom_learning_rate=bottom, head_learning_rate=head)
-    findings = findings_of(job, job.hospitals[0])
+    findings, choice = findings_of(job, job.hospitals[0]), choice_for_results(job)
     alone = Job(
         studies=(_ANY_STUDIES,),
         seed=job.seed,
         epochs=epochs,
         batch_size=job.batch_size,
         # A narrow cut's projections depend on the format.
-        network=job.network if job.network.cut_kib else replace(job.network, cut="float32"),
+        network=choice if choice.cut_kib else replace(choice, cut="float32"),
         data=Data(findings=findings),
         scans=replace(scans, measurements=findings),  # as no gradient leaves this process
         privacy=Privacy(common_start=job.privacy.common_start),

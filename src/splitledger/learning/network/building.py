@@ -137,7 +137,7 @@ def as_defined(
 ) -> SplitNetwork:
     """What the function returns, in training mode and with weights of its own."""
     network = as_returned(choice, setting, chance)
-    if setting.arithmetic > FOURTH.arithmetic:
+    if following_in(choice, setting.arithmetic).weights:
         keep_frozen_in_eval(as_one_module(network))
     start_in_training(network)
     for layer in layers_of(network).values():

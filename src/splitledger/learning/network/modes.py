@@ -32,7 +32,9 @@ _DEEPEST = 3  # a hook, the arguments of a `partial`, and one of those
 class Following(NamedTuple):
     """What the parts take from the model around them. Until release 0.5.0 they took neither."""
 
-    weights: bool  # those that a layer uses and does not hold
+    weights: (
+        bool  # those that a layer uses and does not hold, and which layers are frozen in `eval`
+    )
     modes: bool
 
 
@@ -40,8 +42,9 @@ EVERYTHING = Following(weights=True, modes=True)
 
 
 def following_in(choice: NetworkChoice, arithmetic: int) -> Following:
-    is_new = arithmetic > FOURTH.arithmetic
-    return Following(weights=is_new, modes=is_new or isinstance(choice, ScoredAsWritten))
+    if isinstance(choice, ScoredAsWritten):
+        return Following(weights=False, modes=True)
+    return EVERYTHING if arithmetic > FOURTH.arithmetic else Following(weights=False, modes=False)
 
 
 def keep_frozen_in_eval(model: nn.Module) -> None:
