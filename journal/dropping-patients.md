@@ -85,6 +85,8 @@ It does so before it moves past that `Join`. The first design stored the checkpo
 
 ## What is left
 
+[A later design](permission-to-delete.md) has since dealt with rewinds, other spellings and the simulator.
+
 - A restored kit learns of a drop only from a job that has joined since, as it reads that job's log. A drop between jobs is in no log until the next job begins, and a new job may begin before a
   closed one has been checked. On its way to that `Join`, a rebuild sends the earlier steps again, also those that read the patient.
 - Six bytes cannot name many lost patients who are mixed with many later ones. The hospital then waits, and asks for the lost ones in one command. The rebuild needs the files of all whom it must read on its way.

@@ -1,6 +1,7 @@
 """What `drop` finds, what it keeps before it allows a deletion, and who else learns of it."""
 
 import asyncio
+import contextlib
 import shutil
 from pathlib import Path
 from unittest import mock
@@ -13,16 +14,18 @@ from torch.utils.data import random_split
 from splitledger.config.files import write_toml
 from splitledger.config.node import load_node
 from splitledger.config.scans import Scans
-from splitledger.data import drops, own_studies, sides
+from splitledger.data import drops, manifest, own_studies, sides
 from splitledger.data.opening import open_held
 from splitledger.errors import BadInputError, LostPartError, NewDropError
 from splitledger.hospital import keeping
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
+from splitledger.jobs import rewind
 from splitledger.jobs.drop import drop, ids_in
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import encode
 from splitledger.protocol.steps import private_digest
+from splitledger.results.describing import describe
 from splitledger.results.evaluation.command import _may_share
 from splitledger.results.places import hospital_in
 from splitledger.storage.files import make_folder, part_path
@@ -212,6 +215,34 @@ def test_a_patient_of_the_test_dataset_is_found_and_leaves_the_cache(kit) -> Non
     (own := kit.join().own).turn_to_the_test()
     kit.drop(own.held_out[0].patient)
     assert kit.cached() == 39
+
+
+def test_a_job_whose_studies_cannot_be_told_leaves_the_drop_in_doubt(kit) -> None:
+    first, second, *_ = kit.train()
+    (kit.credentials / manifest.NAME).unlink()
+    kit.remove(f"{second:03}.dcm")
+    assert "that job first began with are not all here" in kit.drop(f"P{first}").doubt
+
+
+def test_describe_counts_no_dropped_patient(kit) -> None:
+    kit.drop("P3", "P4")
+    counts = describe(kit.job, NAME, kit.config.scans, False, Credentials(kit.credentials))
+    assert (counts["studies"], counts["patients"]) == (38, 38)
+
+
+@pytest.mark.parametrize("first", ["finished", "removed", "failed"])
+def test_rewind_refuses_a_job_that_has_ended_for_good(kit, monkeypatch, first) -> None:
+    jobs = [mock.Mock(run=run, is_first=run == "r") for run in ("r", "later")]
+    for job, name, state in zip(jobs, ["first", "second"], [first, "running"], strict=True):
+        job.name, job.has_final_snapshot, job.is_removed = (
+            name,
+            state == "finished",
+            state == "removed",
+        )
+    monkeypatch.setattr(rewind, "known_jobs", lambda _: jobs)
+    refusal = pytest.raises(BadInputError, match=f"first is {first}.*jobs/second")
+    with contextlib.nullcontext() if first == "failed" else refusal:
+        rewind.require_unfinished(kit.config)
 
 
 def test_a_table_that_cannot_be_read_leaves_the_drop_in_doubt(kit) -> None:

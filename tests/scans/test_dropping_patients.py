@@ -97,7 +97,7 @@ def test_a_rebuild_may_read_them_until_the_job_has_kept_a_checkpoint(tmp_path: P
     assert len(now.own.held_out) == len(first.own.held_out) - 1
     now.replace_pending(Batches(24, 24), lambda: KEPT)
     assert rows_read(model) != before and len([*tmp_path.glob("cache/*/*")]) == cached - 1
-    taken = drops.Replaced(frozenset([0]), KEPT, drops.patients_in(site.credentials))
+    taken = drops.Replaced(frozenset([0]), KEPT, drops.known_in(site.credentials).patients)
     assert drops.replaced_in(site.credentials) == taken
 
 
@@ -249,7 +249,7 @@ def test_a_rebuild_lets_others_stand_in_for_one_drop_after_another(tmp_path: Pat
     for name in names:
         drop(site, name)
         site.open(may_rebuild=True).replace_pending(Batches(24, 24), lambda: KEPT)
-        read.append((drops.patients_in(site.credentials), rows_read(model_of(site))))
+        read.append((drops.known_in(site.credentials).patients, rows_read(model_of(site))))
     shutil.rmtree(site.credentials)
     shutil.copytree(backup, site.credentials)
     drop(site, *reversed(names))

@@ -269,8 +269,8 @@ def drop(
         )
     if done.doubt:
         raise FatalError(
-            "This drop may be incomplete, as other studies may have been given these patients' "
-            f"IDs. {done.doubt} Keep their files, and run this command again once that is mended."
+            f"This drop may be incomplete, as not all studies could be searched. {done.doubt} Keep "
+            "their files, and run this command again once that is mended."
         )
     if done.lacking:
         raise FatalError(f"Keep their files for now. No job goes on without {done.lacking}.")

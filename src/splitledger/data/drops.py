@@ -81,27 +81,31 @@ def in_order(credentials: Path) -> list[list[bytes]]:
     return [each.patients for each in _read_in_order(lists_in(credentials))]
 
 
-def patients_in(credentials: Path) -> frozenset[bytes]:
-    return known_in(credentials).patients
+def listed_in(credentials: Path) -> Fixed:
+    """Returns only which lists there are, for `require_no_other`."""
+    names = frozenset(path.name for path in lists_in(credentials))
+    return Fixed(folder=enrolment_of(credentials) / FOLDER, lists=names)
 
 
 def known_in(credentials: Path) -> Fixed:
     """Returns the hospital's drops, as they apply to studies that no job has fixed."""
-    lists = _read_in_order(paths := lists_in(credentials))
-    return Fixed(
-        patients=frozenset(patient for each in lists for patient in each.patients),
-        scans=frozenset(scan for each in lists for scan in each.scans),
-        folder=enrolment_of(credentials) / FOLDER,
-        lists=frozenset(path.name for path in paths),
-    )
+    listed = listed_in(credentials)
+    lists = _read_in_order(enrolment_of(credentials) / FOLDER / name for name in listed.lists)
+    patients = frozenset(patient for each in lists for patient in each.patients)
+    return listed._replace(patients=patients, scans=frozenset(s for e in lists for s in e.scans))
 
 
 def require_no_other(fixed: Fixed) -> None:
-    """Raises `NewDropError` if there has been a drop since `fixed` was read."""
-    # This comes after every scan that is cached, so it makes no `Path` for each list.
+    """Raises `NewDropError` if there has been a drop since `fixed` was read.
+
+    This comes before every message. Without any drop, it needs no file descriptor.
+    """
     names = os.listdir(fixed.folder) if fixed.folder and fixed.folder.exists() else ()  # noqa: PTH208
     if fnmatch.filter({*names} - fixed.lists, LISTS):
-        raise NewDropError("This hospital has just dropped patients. Run this command again.")
+        raise NewDropError(
+            "This hospital has just dropped patients, so nothing more of its studies leaves. Run "
+            "this command again."
+        )
 
 
 def add(credentials: Path, patients: Iterable[bytes], scans: Iterable[Scan] = ()) -> None:

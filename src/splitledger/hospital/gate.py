@@ -10,7 +10,6 @@ import asyncio
 import contextlib
 import functools
 import logging
-import os
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -24,7 +23,7 @@ from splitledger.config.node import NodeConfig, load_node, read_node
 from splitledger.config.policy import ACCEPT_KNOWN_BOTTOM, Policy
 from splitledger.config.timing import LOOK_S
 from splitledger.data import drops
-from splitledger.errors import AgainstPolicyError, BadInputError, NewDropError
+from splitledger.errors import AgainstPolicyError, BadInputError
 from splitledger.hospital import origins
 from splitledger.hospital.label_consent import began_unasked, label_refusal
 from splitledger.hospital.origins import Origin
@@ -58,8 +57,7 @@ class Gate:
         self._kit = kit_of(config)
         self._withdrawal = _withdrawal_path(self._kit, config.run)
         self._stamp: object = None  # of the node file, when it was last read
-        self._drops = self._own.enrolment / drops.FOLDER
-        self._dropped = self._lists_of_the_dropped()
+        self._dropped = drops.listed_in(self._own.folder)
         self._traces: set[str] = set()
         self._passed: set[tuple[Policy | None, bool]] = set()
 
@@ -89,20 +87,11 @@ class Gate:
         self._passed.add(case)
 
     def require_no_new_drop(self) -> None:
-        if self._lists_of_the_dropped() - self._dropped:
-            raise NewDropError(
-                "This hospital has just dropped patients, so nothing more of its studies leaves. "
-                "Run this command again."
-            )
+        drops.require_no_other(self._dropped)
 
     def lacking_drops(self) -> str:
         """Says what the kit needs before any study may leave, if it has lost a drop."""
         return drops.lacking_in(self._own.folder) if self._job.data.findings else ""
-
-    def _lists_of_the_dropped(self) -> set[str]:
-        """This comes before every message. Without any drop, it needs no file descriptor."""
-        names = os.listdir(self._drops) if self._drops.exists() else ()  # noqa: PTH208
-        return {name for name in names if "." not in name}  # a draft has a suffix
 
     def leave_trace(self, what: str) -> None:
         """Leaves a trace of the job that outlasts its folder, and a restore of the servers."""

@@ -40,6 +40,10 @@ from splitledger.system.concurrency import now_s
 
 log = logging.getLogger(__name__)
 
+_UNLISTED = (
+    "The studies that job {} began with are not all here, so it is not known whether it needs "
+    "these patients' files. Put those studies back, or have the operator remove that job."
+)
 _SEPARATORS = ",; \t"
 _ANYWAY = "Nothing has changed. If that is right, add `--anyway`."
 
@@ -103,10 +107,17 @@ def drop(config: NodeConfig, ids: Sequence[str], anyway: bool, wait_s: float) ->
 
     jobs = [*_jobs_in(kit)]  # one may have joined meanwhile, and none can from now on
     theirs = Fixed(patients=frozenset(marks), scans=found.scans | earlier.scans).marks()
-    idle, awaited = _take_in(kit, jobs, wait_s)
+    removed = {each.run for each in known_jobs(kit) if each.is_removed} if jobs else ()
+    over = [job for job in jobs if job.config.run in removed or has_declined(job.config)]
+    for job in over:  # which is never computed again
+        _take(job, _on_its_disk(job) if dropping.is_due(job.credentials) else None)
+    idle, awaited = _take_in(kit, others := [job for job in jobs if job not in over], wait_s)
+    doubts = [found.doubt, *(_UNLISTED.format(job.name) for job in others if not job.listed)]
     dropping.clear_caches([kit, *(job.config for job in jobs)], theirs)
     counts = {job.name: _counts(job.listed, theirs) for job in jobs if job.listed}
-    return Dropped(counts, idle, awaited, _lacking_in(own.folder), found.doubt, len(unknown))
+    return Dropped(
+        counts, idle, awaited, _lacking_in(own.folder), " ".join(filter(None, doubts)), len(unknown)
+    )
 
 
 def ids_in(path: Path) -> list[str]:
@@ -159,21 +170,15 @@ def _jobs_in(kit: NodeConfig) -> Iterator[_Job]:
     for name, config in configs.items():
         own = Credentials(Path(config.credentials))
         if (listed := drops.fixed_in(own.folder).manifest) or own.studies.exists():
-            yield _Job(name, config, listed or _remade(name, config), is_in_use(Path(config.state)))
+            yield _Job(name, config, listed or _remade(config), is_in_use(Path(config.state)))
 
 
-def _remade(name: str, config: NodeConfig) -> Manifest | None:
-    own, made = Credentials(Path(config.credentials)), None
+def _remade(config: NodeConfig) -> Manifest | None:
+    own = Credentials(Path(config.credentials))
     with contextlib.suppress(BadInputError):
         require_approved(job := config.own_job(), config.policy)
-        made = remade_manifest(job, config.name, own.secret(), own.studies)
-    if not made:
-        log.warning(
-            "Warning: the studies that job %s began with are not all here. If it has trained on "
-            "these patients, it cannot go on, or be evaluated, until `drop` has seen them.",
-            name,
-        )
-    return made
+        return remade_manifest(job, config.name, own.secret(), own.studies)
+    return None
 
 
 def _require_known(unknown: list[str], doubt: str) -> None:
@@ -207,16 +212,10 @@ def _counts(listed: Manifest, marks: Set[bytes]) -> tuple[int, int]:
 
 def _take_in(kit: NodeConfig, jobs: list[_Job], wait_s: float) -> tuple[list[str], list[str]]:
     """Returns the jobs that still lack a checkpoint: the idle ones, and the others."""
-    if not jobs:
-        return [], []
-    removed = {each.run for each in known_jobs(kit) if each.is_removed}
-    is_served = is_in_use(RunFolder(Path(kit.job).parent).queue)
+    is_served = bool(jobs) and is_in_use(RunFolder(Path(kit.job).parent).queue)
     due, running = [], []
     for job in jobs:
         is_due = dropping.is_due(job.credentials)
-        if job.config.run in removed or has_declined(job.config):
-            _take(job, _on_its_disk(job) if is_due else None)  # it is never computed again
-            continue
         if is_due and (kept := _on_its_disk(job)) and _is_finished(kept):
             _take(job, kept)
         elif is_due:

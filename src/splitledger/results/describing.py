@@ -4,6 +4,7 @@ So none of the job's code runs, and no scan is decoded: only that code knows the
 of the network's input.
 """
 
+import contextlib
 from collections import Counter
 from collections.abc import Iterator
 from typing import Any
@@ -13,13 +14,15 @@ import numpy as np
 from splitledger.config.job import Job
 from splitledger.config.network import range_of
 from splitledger.config.scans import SPLITS, Scans
-from splitledger.data import answers, patients, repeats, sources, variables
+from splitledger.data import answers, drops, patients, repeats, sources, variables
 from splitledger.data.marked_splits import MarkedSplits
 from splitledger.data.own_studies import require_understood, some_of
+from splitledger.data.selection import mark_of_patient
 from splitledger.data.study import Study
 from splitledger.data.tables import YES_OR_NO
 from splitledger.data.wanted import Wanted
 from splitledger.errors import BadInputError
+from splitledger.identity.credentials import Credentials
 from splitledger.learning.packing import Packing, packing_of
 from splitledger.learning.studies import Floats
 from splitledger.learning.tasks.findings import Findings, counted
@@ -31,8 +34,10 @@ _ANY_NUMBERS = Regression(-1e37, 1e37)
 _ANY_SHAPE = (1, 1, 1)
 
 
-def describe(job: Job, name: str, scans: Scans | None, are_numbers: bool) -> dict[str, Any]:
-    """Returns the counts, as `describe --json` prints them."""
+def describe(
+    job: Job, name: str, scans: Scans | None, are_numbers: bool, own: Credentials | None = None
+) -> dict[str, Any]:
+    """Returns the counts, as `describe --json` prints them, without the `own` dropped patients."""
     if not (job.data.findings and scans and scans.folder):
         raise BadInputError(
             f"The job does not read a table of labels at {name}. `describe` needs a job with "
@@ -41,6 +46,7 @@ def describe(job: Job, name: str, scans: Scans | None, are_numbers: bool) -> dic
     scans, task = scans.of(name), _ANY_NUMBERS if are_numbers else Findings()
     wanted = _wanted(job, task)
     listing = sources.list_folder(scans, wanted)
+    listing = _without_dropped(listing, own) if own else listing
     origin, studies, problems, names, unchosen_rows, doubts, *_ = listing
     names.check(origin)
     problems, by_patient = [*problems, *doubts], Counter[bytes | None]()
@@ -72,6 +78,21 @@ def describe(job: Job, name: str, scans: Scans | None, are_numbers: bool) -> dic
         "findings": dict(zip(wanted.findings, map(summed_up, labels.T), strict=True)),
         **_of_inputs(studies, wanted.packing),
     }
+
+
+def _without_dropped(listing: sources.Listing, own: Credentials) -> sources.Listing:
+    if not (dropped := drops.known_in(own.folder).marks()):
+        return listing
+    secret = own.secret()
+
+    def stays(study: Study) -> bool:
+        ids = [study.patient, study.in_path]
+        with contextlib.suppress(ValueError):  # which is told among the problems
+            ids.append(study.read_patient())
+        return dropped.isdisjoint(mark_of_patient(secret, each) for each in ids)
+
+    studies, skipped = ([*filter(stays, each)] for each in (listing.studies, listing.skipped))
+    return listing._replace(studies=studies, skipped=skipped)
 
 
 def require_labels_understood(job: Job, name: str, scans: Scans | None) -> None:

@@ -69,9 +69,11 @@ def describe(
     """Count a hospital's studies, patients and labels for a job. None of the job's code runs."""
     numerics.pin()
     from splitledger.audit.baseline import check_hospital
+    from splitledger.identity.credentials import Credentials
     from splitledger.jobs import commands
     from splitledger.results import describing, places
 
+    keys = None
     if place.is_file():
         if offered:
             raise BadInputError(f"{place} is one job. Omit `--job`, or name a hospital's kit.")
@@ -80,6 +82,7 @@ def describe(
     else:
         config = places.hospital_in(place, hospital)
         job = load_job(Path(config.job)).grown(config.admitted)
+        keys = Credentials(Path(config.credentials))
         usual = Scans(folder=str(RunFolder(place).scans(config.name)))
         sites = {config.name: config.scans or usual}
     if offered or RunFolder(place).queue.exists():
@@ -96,6 +99,8 @@ def describe(
             raise BadInputError(f"Job {offered} does not ask for {name}'s studies. Name another.")
     for name in sites:
         check_hospital(job, name, "--hospital")
-    counts = {name: describing.describe(job, name, scans, numbers) for name, scans in sites.items()}
+    counts = {
+        name: describing.describe(job, name, scans, numbers, keys) for name, scans in sites.items()
+    }
     paragraphs = ("\n".join(describing.lines(*each)) for each in counts.items())
     print(json.dumps(counts) if as_json else "\n\n".join(paragraphs))
