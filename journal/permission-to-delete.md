@@ -44,7 +44,7 @@ stay, because they differ in how long they are kept and are formats on disk.
 ## The simulation
 
 `tests/simulation/drops.py` runs the real lists, fingerprint and node, and deletes the files the moment that it may. It restores the servers by playing a seed again as far as the backup.
-Its first 150 seeds found two losses in the fixes, which the scripts on real processes had passed:
+Its first 70 seeds found two losses in the fixes, which the scripts on real processes had passed:
 
 - A drop left out a pause's checkpoint if any snapshot had as many steps. That snapshot could be of the lost time.
 - A kept settlement came back only together with a later checkpoint. If the mirror already had that checkpoint, the hospital settled again without the patient, and stopped.

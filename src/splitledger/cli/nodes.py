@@ -178,7 +178,9 @@ def rewind(
     if role_of((config := load_kit(kit)).name) != "hospital":
         raise BadInputError(f"{kit} is the kit of {config.name}. Name a hospital's kit.")
     from splitledger.hospital import rewinding
+    from splitledger.jobs.rewind import require_unfinished
 
+    require_unfinished(config)
     folders = asyncio.run(rewinding.rewind(config, snapshot))
     point = "the job's beginning" if snapshot is None else f"snapshot {snapshot}"
     print(f"{config.name} will go on from {point}. Its earlier weights and history are kept in:")
