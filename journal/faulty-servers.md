@@ -115,8 +115,7 @@ and were 60% done. The one with the wrong pass was past that step.
 - A verdict holds for one job. The next job gives that server up to 64 steps before it is caught again, unless the operator has removed it.
 - A part that has rotted cannot be made again past a wrong step. It counts as lost, and the hospital trains on.
 - Scoring, settling and running statistics were not checked at first. They now get [a second opinion](second-opinions.md).
-- A coordinator that twice fails to make a logged round again, before any vote, stops with its own message and is not outvoted.
-- A job that has too little memory or only one server is not checked, and `status` does not say so.
+- A job's terms, the trunk's part of a snapshot and a pass's payloads [have since got checks of their own](one-wrong-server.md).
 - `spec/` has no model of the rule. `tests/independent/reading.py` knows `Differed` and `Reinstate`, but has not yet read a log that has either.
 - **Not run:** the mutants. The sample has not been timed on 32 cores, and no faulty server has met native numerics or a large trunk.
   [The drill of a long job](promises.md#the-drill-of-a-long-job) has since held real nodes to these promises, and found that a check's buffers outlived it.

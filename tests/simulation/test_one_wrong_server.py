@@ -13,17 +13,19 @@ from msgspec.structs import replace
 from splitledger.config.training import Training
 from splitledger.errors import BadInputError, OtherTermsError
 from splitledger.operations import orders
-from splitledger.protocol.entries import Differed, Drain, Mark, Reinstate
+from splitledger.protocol.entries import Differed, Drain, Mark, Pause, Reinstate
 from splitledger.protocol.messages import AddUp, CheckRound, RepeatPass
 from splitledger.protocol.roster import Roster
 from splitledger.trunk.aggregation.checks import Checks
 from splitledger.trunk.aggregation.part_checks import PartChecks
 from splitledger.trunk.aggregation.sums import Sums
+from splitledger.trunk.aggregation.versions import Versions
 from splitledger.trunk.log.beginning import Beginning
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.passes import repeats
 from splitledger.trunk.passes.groups import Groups
 from splitledger.trunk.passes.polls import Poll
+from splitledger.trunk.passes.witness import Witness
 from splitledger.trunk.replicas.placement import Replicas
 from tests.simulation.flips import flipping
 from tests.simulation.machines import Machine
@@ -218,6 +220,36 @@ def test_a_server_that_lacks_the_log_gets_no_role_in_a_check() -> None:
         assert sent[CheckRound, T0, T2] and kinds.isdisjoint({CheckRound, AddUp, RepeatPass})
 
 
+def test_one_slip_in_making_a_version_again_stops_no_server() -> None:
+    def lost(versions, *_) -> None:
+        pass
+
+    with training(SAMPLED) as alliance, mock.patch.object(Versions, "_pass_on", lost):
+        alliance.oracle.replay.faulty.add(T2)
+        with (
+            mock.patch.object(Versions, "answer", _nothing),
+            flipping(T2, "round", once()) as struck,
+        ):
+            run_until(alliance, lambda: struck)
+            run_for(alliance, 1)
+
+
+def test_a_witness_keeps_no_memory_for_a_caller_that_is_cut_off() -> None:
+    async def expecting(witness, channel, request):
+        if not budgets:
+            budgets.append(witness._admission.budget)
+            alliance.wires.cuts.update([(channel.peer, witness._versions._peers.name)])
+            alliance.wires.refresh()
+        return await sound(witness, channel, request)
+
+    sound, budgets = Witness._pass, []
+    with training(replace(EVERY_PASS, lease_s=60.0)) as alliance:
+        with mock.patch.object(Witness, "_pass", expecting):
+            run_until(alliance, lambda: budgets)
+        order(alliance, Pause(0), for_s=6)
+        assert not budgets[0].repeats
+
+
 # Servers that leave.
 
 
@@ -237,6 +269,7 @@ def test_a_sound_server_may_not_leave_an_outvoted_one_beside_the_last(command) -
     with training(EVERY_PASS) as alliance:
         outvote(alliance, T2)
         operator = Operator(alliance)
+        operator.is_calm = True
         operator._begin(operator._insist(lambda: False, give))
         run_until(alliance, lambda: alliance.oracle.replay.retired)
         assert alliance.oracle.replay.retired == {T2} and saves_within(alliance, 2)

@@ -208,6 +208,8 @@ def stand_ins_replicas_not_made_again(patch: Patch) -> None:
 
 @breaks("whole", seeds=OPEN_STEP_SEEDS[:60])
 def open_steps_not_counted(patch: Patch) -> None:
+    """On two hosts, the other's restarted clocks would have those steps refused."""
+    patch.setattr(Clocks, "are_several", False)
     patch.setattr(Census, "_may_be_named", lambda *_: False)
 
 

@@ -49,7 +49,9 @@ def trained(servers: int = 3) -> Iterator[tuple[Alliance, Machine, list[str]]]:
         for hospital in alliance.hospitals:
             hospital.start()
         run_for(alliance, 1)
-        assert len(alliance.oracle.replay.versions) > 20
+        world, versions = alliance.world, alliance.oracle.replay.versions
+        world.run(lambda: len(versions) > 20 or world.now_s > 3)  # a round in place may be spoilt
+        assert len(versions) > 20
         yield alliance, alliance.hospitals[0], said
 
 

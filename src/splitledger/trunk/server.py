@@ -205,7 +205,9 @@ class TrunkServer(Keeper):
             model, admission, versions, saving, self._statistics, ports.passes, job.lease_s, repeats
         )
         self._witness = Witness(
-            model, archive, admission, versions, ports.passes, workers, self._may_witness
+            *(model, archive, admission, versions, ports.passes, workers),
+            self._may_witness,
+            self._watch,
         )
         timings = Timings(
             state,

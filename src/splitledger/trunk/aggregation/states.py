@@ -67,6 +67,16 @@ class OtherBitsError(FatalError):
         self.made = made
 
 
+async def _tried_twice(make: Callable[[], Awaitable[T]], forget: Callable[[], None]) -> T:
+    """One wrong bit need not come again, so only a second difference is raised."""
+    try:
+        return await make()
+    except OtherBitsError as error:
+        log.error("begins again from the checkpoint. %s", error)
+        forget()
+        return await make()
+
+
 class Advanced(NamedTuple):
     state: Buffer
     served: Buffer
@@ -123,6 +133,12 @@ class States:
     async def at(self, version: int, fetch: Fetch | None = None) -> Buffer:
         """Returns any version's state. By default it waits for as long as a blob is away."""
         fetch = fetch or self._replicas.until_fetched
+        return await _tried_twice(lambda: self._made_again(version, fetch), self._forget_the_older)
+
+    def _forget_the_older(self) -> None:
+        self._older = {}
+
+    async def _made_again(self, version: int, fetch: Fetch) -> Buffer:
         await self._copy_latest_for(version)
         start, state = await self._nearest(version, fetch)
         self.remember(start, state)
@@ -257,13 +273,7 @@ class States:
                     self.remember(number, copy)
 
     async def _latest_at(self, version: int, fetch: Fetch) -> None:
-        """One wrong bit need not come again, so only a second difference is raised."""
-        try:
-            await self._bring_latest_to(version, fetch)
-        except OtherBitsError as error:
-            log.error("begins again from the checkpoint. %s", error)
-            self.forget()
-            await self._bring_latest_to(version, fetch)
+        await _tried_twice(lambda: self._bring_latest_to(version, fetch), self.forget)
 
     async def _bring_latest_to(self, version: int, fetch: Fetch) -> None:
         start = max(self._latest, default=-1)

@@ -10,6 +10,7 @@ import contextlib
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 
+from splitledger.config.timing import timing
 from splitledger.protocol.chunks import receive_chunks
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import Content, Expecting, Repeated, RepeatPass, RepeatSum
@@ -21,6 +22,7 @@ from splitledger.trunk.aggregation.versions import Versions
 from splitledger.trunk.hashing import digest_by_chunks
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.passes.admission import Admission
+from splitledger.trunk.passes.watch import Watch
 
 NON_FINITE = digest(b"non-finite")  # is a result like any other, as a faulty machine may give it
 
@@ -39,9 +41,14 @@ class Witness:
     _passes: Workers
     _workers: Workers
     _is_able: Callable[[], bool]
+    _watch: Watch
 
     async def answer(self, channel: Channel, request: RepeatPass | RepeatSum) -> None:
-        async with self._with_memory(request):
+        async with (
+            # A caller that is cut off would keep the memory for as long as its step's lease.
+            self._watch.declining("server-lost", lambda: channel.silent_s() >= timing().silence_s),
+            self._with_memory(request),
+        ):
             if isinstance(request, RepeatSum):
                 result = await self._add(channel, request)
             else:
