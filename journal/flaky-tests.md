@@ -26,3 +26,17 @@ suite cannot find a test that fails once in a hundred runs. So we read the tests
 - The forgeries of `tests/audit` passed on five runs of different shapes, with either hospital first and with a refused step.
 - All but one of 976 simulated tests set the same timers under two hash seeds. We compared the first 15,000 timers of each.
 - 3,620 tests that start no cluster passed in reverse order.
+
+## Holding a job at an exact step
+
+A review named four kinds of failure that were left, and the tests that were likeliest to fail next.
+
+| Kind | What we changed |
+|---|---|
+| A short job races the test. | `tests/barrier.py` holds each hospital's steps just before their votes, from a given step on. A fault then strikes steps in flight, and the job cannot end first. The tests of leases, of the coordinator's events and of nodes that die use it. |
+| A sleep stands in for an acknowledgement. | A relay acknowledges each order, and the launcher waits for that. Five sleeps are gone, and a drill's cut now holds from the moment that it is fired. |
+| State passes between tests. | The simulator runs each callback in its task's context, as asyncio does. The fixture that reset two variables by name is gone. |
+| A planted bug is caught only by a lucky seed. | A change to the ledger's client shifted the seeds, and none of 100 then caught a bootstrap from the longest copy. That bug now has a scene of its own. |
+
+We also weighed a barrier in the launcher, so that every `[[event]]` would fire at an exact step. A hospital would then wait for the launcher, or for a hospital that an earlier fault has stopped, and that would
+change the gaps that a drill measures. So the barrier is the tests' own, and tests that use `run` with events still fire by polling.

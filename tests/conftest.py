@@ -44,13 +44,3 @@ def _without_imported_objects() -> None:
     """
     gc.collect()
     gc.freeze()
-
-
-@pytest.fixture(autouse=True)
-def _without_a_simulated_tasks_context() -> None:
-    """The simulator runs all tasks in the test's own context, so what they set outlasts them."""
-    from splitledger.hospital import traffic
-    from splitledger.transport import resting
-
-    traffic._purpose.set("")
-    resting._rest.set(None)

@@ -19,6 +19,7 @@ from splitledger.config.job import Action, Job, load_job
 from splitledger.console.report.scores import read_notes
 from splitledger.errors import FatalError
 from splitledger.system.concurrency import Signal, race, stop
+from tests.barrier import Barrier
 from tests.clusters import Run, event, splitledger, train, wait_until, write_job
 from tests.repository import EXAMPLES
 
@@ -51,7 +52,22 @@ def test_kills_pauses_and_snapshots(tmp_path: Path) -> None:
 
 def test_the_coordinator_is_whichever_server_coordinates_at_that_moment(tmp_path: Path) -> None:
     events = event(0.1, "vanish", "coordinator"), event(0.7, "slow", "coordinator", for_s=3)
-    run = train(tmp_path, "studies = [1280]", *events)
+    job, barrier = write_job(tmp_path, "studies = [1280]", *events), Barrier(tmp_path, steps=4)
+
+    async def play() -> Run:
+        """The second event waits for the election, and the job's end for that event."""
+        async with launch(job, tmp_path / "run", barrier.command) as cluster:
+            fired = cluster.logbook.fired
+            await cluster.changed.until(lambda: fired)
+            await cluster.operator.until(lambda status: status.coordinator != fired[0].nodes[0])
+            barrier.move_to(28)
+            await cluster.changed.until(lambda: len(fired) == 2)
+            barrier.lift()
+            await cluster.finish()
+        return Run(cluster.folder)
+
+    run = asyncio.run(play())
+    assert [fired["saved_steps"] for fired in run.report["events"]] == [4, 28]
     [first], [second] = (fired["nodes"] for fired in run.report["events"])
     assert run.report["retired"] == [first] and second != first
     assert "is the coordinator" in (tmp_path / "run" / "logs" / f"{second}.log").read_text()

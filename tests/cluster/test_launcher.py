@@ -20,6 +20,7 @@ from splitledger.cluster.processes import node_command
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import split_address
 from splitledger.errors import FatalError
+from tests.barrier import Barrier
 from tests.clusters import SPLITLEDGER, Run, event, is_alive, splitledger, wait_until, write_job
 
 
@@ -90,10 +91,12 @@ def test_a_node_that_dies_is_started_again(tmp_path: Path) -> None:
     victims = ("trunk-0", "hospital-0", "ledger-1")
 
     async def kill_them() -> None:
-        async with launch(write_job(tmp_path, "studies = [960]"), tmp_path / "run") as cluster:
-            await cluster.until_saved(3)
+        job, barrier = write_job(tmp_path, "studies = [960]"), Barrier(tmp_path, steps=3)
+        async with launch(job, tmp_path / "run", barrier.command) as cluster:
+            await barrier.until_reached(cluster)
             for name in victims:
                 cluster.nodes[name].signal(signal.SIGKILL)
+            barrier.lift()
             await cluster.finish()
 
     asyncio.run(kill_them())

@@ -81,7 +81,6 @@ def test_other_links_go_direct(links: Links) -> None:
 def test_a_cut_is_silent_until_it_heals(links: Links, outgoing: bool, incoming: bool) -> None:
     with hospital_to_server(links) as (near, far):
         with links.cut([HOSPITAL], outgoing, incoming):
-            time.sleep(1)  # for the relay to read its orders
             for sender, receiver, is_cut in ((near, far, outgoing), (far, near, incoming)):
                 sender.sendall(b"last words")
                 sender.shutdown(socket.SHUT_WR)
@@ -95,7 +94,6 @@ def test_the_nodes_of_one_cut_still_reach_each_other(links: Links) -> None:
         hospital_to_server(links, "trunk-2") as outside,
         links.cut([HOSPITAL, "trunk-1"], outgoing=True, incoming=True),
     ):
-        time.sleep(1)  # for the relay to read its orders
         for near, _ in inside, outside:
             near.sendall(b"step")
         assert inside[1].recv(4) == b"step" and not hears(outside[1])
@@ -120,7 +118,6 @@ def test_a_member_that_dials_a_peer_is_known_by_its_certificate(tmp_path: Path) 
         stack.enter_context(listener).settimeout(60)
         isolated, free = dial_as("ledger-0"), dial_as("ledger-2")
         with links.cut(["ledger-0"], outgoing=True, incoming=True):
-            time.sleep(1)
             for near, _ in isolated, free:
                 near.sendall(b"vote")
             assert free[1].recv(4) == b"vote" and not hears(isolated[1])
@@ -134,7 +131,6 @@ def test_connections_that_a_deaf_node_gives_up_do_not_pile_up(links: Links, is_l
     with hospital_to_server(links):  # so it has started
         before = relay.num_fds()
     with links.cut([HOSPITAL], outgoing=False, incoming=True):
-        time.sleep(1)
         for _ in range(20):
             if is_listening:
                 with hospital_to_server(links) as (_, far):
@@ -148,7 +144,6 @@ def test_connections_that_a_deaf_node_gives_up_do_not_pile_up(links: Links, is_l
 def test_only_so_many_connections_wait_at_a_cut(links: Links) -> None:
     address = split_address(links.address(HOSPITAL, SERVER))
     with links.cut([HOSPITAL], outgoing=True, incoming=True), contextlib.ExitStack() as stack:
-        time.sleep(1)
         crowd = [
             stack.enter_context(socket.create_connection(address)) for _ in range(MOST_WAITING + 9)
         ]

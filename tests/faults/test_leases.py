@@ -5,6 +5,7 @@ import signal
 import time
 
 from splitledger.cluster.launcher import launch
+from tests.barrier import Barrier
 from tests.clusters import Run, signal_group, write_job
 
 LEASE_S = 5.0
@@ -15,16 +16,20 @@ def test_no_step_is_saved_whose_vote_left_after_the_quorum_was_gone(tmp_path) ->
 
     async def strike() -> tuple[Run, float, float]:
         job = write_job(tmp_path, f"studies = [1280, 1280]\nlease_s = {LEASE_S}")
-        async with launch(job, tmp_path / "run") as cluster:
-            await cluster.until_saved(8)
+        barrier = Barrier(tmp_path, steps=0)
+        async with launch(job, tmp_path / "run", barrier.command) as cluster:
             roles = {}
             while sorted(roles.values()) != ["follower", "follower", "follower", "leader"]:
-                roles = await cluster.operator.raft_roles(await cluster.operator.survey())
+                await asyncio.sleep(0.1)
+                roles = await cluster.operator.raft_roles(await cluster.operator.survey()) or {}
             followers = [cluster.nodes[name] for name in roles if roles[name] == "follower"]
             followers.pop()  # so that the leader is just one short of a commit
+            barrier.move_to(4)
+            await barrier.until_reached(cluster)
             for member in followers:
                 signal_group(member.pid, signal.SIGSTOP)
             gone_at = time.time()
+            barrier.lift()
             await asyncio.sleep(2.5 * LEASE_S)
             back_at = time.time()
             for member in followers:

@@ -9,6 +9,7 @@ turn of a loop, which is where asyncio's races are.
 import asyncio
 import collections
 import contextlib
+import contextvars
 import heapq
 import itertools
 import math
@@ -21,12 +22,25 @@ _MOST_CALLS_AT_ONCE = 200_000
 
 
 class Call:
-    __slots__ = ("args", "callback", "process")
+    __slots__ = ("args", "callback", "context", "process")
 
-    def __init__(self, callback: Callable[..., object], args: tuple, process: "Process | None"):
+    def __init__(
+        self,
+        callback: Callable[..., object],
+        args: tuple,
+        process: "Process | None",
+        context: contextvars.Context | None = None,
+    ):
         self.callback: Callable[..., object] | None = callback
         self.args = args
         self.process = process
+        self.context = context
+
+    def run(self) -> None:
+        """As in asyncio, a task's context variables are its own."""
+        if self.callback is not None:
+            context = contextvars.copy_context() if self.context is None else self.context
+            context.run(self.callback, *self.args)
 
     def cancel(self) -> None:
         self.callback = None
@@ -136,9 +150,7 @@ class Process(asyncio.AbstractEventLoop):
         asyncio._set_running_loop(self)
         try:
             while ready and self.alive and not self.pauses:
-                call = ready.popleft()
-                if call.callback is not None:
-                    call.callback(*call.args)
+                ready.popleft().run()
                 if (calls := calls + 1) == _MOST_CALLS_AT_ONCE:
                     return self.world.require(False, f"{self.host} spins without waiting")
         finally:
@@ -152,8 +164,7 @@ class Process(asyncio.AbstractEventLoop):
                 for task in tasks:
                     task.cancel()
                 for _ in range(len(self._ready)):
-                    if (call := self._ready.popleft()).callback is not None:
-                        call.callback(*call.args)
+                    self._ready.popleft().run()
 
     @contextlib.contextmanager
     def as_running(self) -> Iterator[None]:
@@ -171,7 +182,7 @@ class Process(asyncio.AbstractEventLoop):
         return self._origin_s + self.world.now_s * self.clock_rate
 
     def call_soon(self, callback: Callable[..., object], *args: object, context: Any = None) -> Any:
-        return self.enqueue(Call(callback, args, self))
+        return self.enqueue(Call(callback, args, self, context))
 
     def call_at(self, when: float, callback: Callable[..., object], *args: object, **_: Any) -> Any:
         call = Call(callback, args, self)

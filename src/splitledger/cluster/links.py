@@ -93,7 +93,7 @@ class Links(contextlib.ExitStack):
             relay = subprocess.Popen(
                 [sys.executable, "-P", "-m", "splitledger.cluster.relay"],
                 stdin=subprocess.PIPE,
-                stdout=log,
+                stdout=subprocess.PIPE,
                 stderr=log,
                 pass_fds=[route.listener for route in routes],
                 process_group=0,
@@ -105,8 +105,12 @@ class Links(contextlib.ExitStack):
         _tell(relay, Plan(routes, self._paces, self._credentials))
 
     def _announce(self) -> None:
+        """Returns once every relay obeys, or has died."""
         for relay in self._relays:
             _tell(relay, Conditions(self._cuts))
+        for relay in self._relays:
+            assert relay.stdout is not None
+            relay.stdout.readline()
 
 
 def _relayed_links(job: Job) -> list[tuple[str | None, str]]:

@@ -236,6 +236,7 @@ async def _main() -> None:
     async def obey() -> None:
         async for line in orders:
             relay.obey(msgspec.json.decode(line, type=Conditions))
+            print(flush=True)  # which the launcher waits for
 
     await race(obey(), relay.run())
 
