@@ -6,7 +6,7 @@ made one server err once, and so [lost a final model](bugs/one-nan-lost-a-final-
 two rules of its own for asking again, one for wrong steps and one for versions that cannot be made. Both counted the servers that were ready.
 
 **The decision.** One loop, in `hospital/opinions.py`, replaces both rules and serves every pass that is no step. A result counts once the log has it, or two
-servers have given it, or the job's only server has given it twice. "Not finite" is a result too.
+servers have given it, or the job's only server has computed it twice. "Not finite" is a result too.
 
 ## The options
 
@@ -27,10 +27,13 @@ are only two. Statistics are compared by their last digest, as each pass builds 
 
 | The job has | What happens |
 |---|---|
-| One server | It computes each pass twice. That finds a fault that passes, and none that lasts. |
+| One server | It computes each pass twice, on one upload. That finds a fault that passes, and none that lasts. |
 | Two, which differ | Both are asked again, after pauses that double up to a minute. A node says what it waits for, and a command gives up after 10 s. |
 | Several, of which one answers | A node waits, and a command gives up. Retiring the others ends the wait. |
 | Two that never repeat themselves | One faulty server cannot explain that, so the hospital stops and names the network's randomness as a cause. |
+
+At first the hospital sent each batch to a lone server twice, so that servers needed no rule at all. A simulated job with three very slow sites and one server
+then took 697 s in place of 475 s, which was more than its test allows. So that server now repeats a forward pass by itself.
 
 The third row costs availability: release 0.5.0 would `evaluate` a named snapshot at a lone survivor. We considered going on with a warning, but that is just when
 a wrong number would reach a patient. An exported model needs no server.
@@ -45,4 +48,4 @@ A step that is rebuilt goes to a second server only if the first has not given t
 
 ## What it costs
 
-Settling and scoring send exactly twice the bytes, and `splitledger cuts` and the predicted times count that. Training sends what it did.
+Settling and scoring send exactly twice the bytes if the job has several servers, and `splitledger cuts` and the predicted times count that. Training sends what it did.

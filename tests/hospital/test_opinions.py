@@ -66,7 +66,7 @@ def test_a_command_gives_up_without_a_second_opinion(monkeypatch, other, words: 
 
 
 def test_a_server_that_has_left_is_not_waited_for(monkeypatch) -> None:
-    answers = iter([b"wrong", b"right", b"right"]), LinkError("it is retired")
+    answers = b"right", LinkError("it is retired")
     assert features_from(monkeypatch, *answers, voters=NAMES[:1]) == b"right"
 
 

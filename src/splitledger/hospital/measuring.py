@@ -50,7 +50,10 @@ class Measurement:
         async with self._confirming:
             if self._batches and not self._confirmed:
                 self._confirmed = await self._opinions.confirmed(
-                    "measure its running statistics", measure_at, is_logged=is_logged
+                    "measure its running statistics",
+                    measure_at,
+                    is_logged=is_logged,
+                    goes_forward=True,
                 )
         return self._confirmed
 

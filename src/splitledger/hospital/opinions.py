@@ -5,7 +5,7 @@ servers check among themselves, a hospital believes a result only once
 
 - the log has the same result, as it has for a step that is computed again, or
 - two servers have given it, if possible in two zones, or
-- the job's only server has given it twice, which finds a fault that passes.
+- the job's only server has computed it twice, which finds a fault that passes.
 
 "Not finite" and "this version cannot be made again" are results like any other. If two servers
 differ, a third settles it. If no third answers, the two are asked again, ever more seldom.
@@ -128,6 +128,7 @@ class Opinions:
         *,
         is_logged: Callable[[T], bool] | None = None,
         compared: Callable[[T], object] = lambda result: result,
+        goes_forward: bool = False,  # and no further, so a lone server repeats it by itself
     ) -> T:
         """Returns what `work` gives at a server, beginning with the one whose `turn` it is.
 
@@ -148,6 +149,7 @@ class Opinions:
                 return []
             patience = patience if tally.by_server else Patience()
             is_known = is_logged is not None and is_logged(result)
+            is_known |= goes_forward and self._servers.is_alone
             return [result] if self._counts(tally, server, compared(result), is_known) else []
 
         with self._waits.on(lambda: tally.awaited(purpose)):

@@ -27,7 +27,7 @@ class Inference:
         if isinstance(statistics, Measurement):
             await statistics.confirmed()
         work = functools.partial(self.unconfirmed, version, activations, statistics)
-        return await self.opinions.confirmed(purpose, work, turn)
+        return await self.opinions.confirmed(purpose, work, turn, goes_forward=True)
 
     async def unconfirmed(
         self, version: int, activations: Parcel, statistics: Statistics, server: str

@@ -23,7 +23,6 @@ Counts = dict[str, tuple[int, int]]  # of each hospital's training and held-out 
 
 _STEP_CONTROL_BYTES, _PASS_CONTROL_BYTES = 250, 20
 _TRIAL_STUDIES = 2
-_OPINIONS = 2  # of each pass that goes only forward
 
 
 class StudyBytes(NamedTuple):
@@ -47,6 +46,7 @@ class Sending:
         self._network, self._counts = network_of(job), counts or {}
         self.job = job.counting({name: each for name, (each, _) in self._counts.items()})
         self.has_statistics = self._network.has_own_statistics  # of the trunk, to be measured
+        self._copies = min(2, job.trunk_servers)  # of each pass that goes only forward
         self._in_file = open_studies(job, job.hospitals[0]).held_out_count if job.data.npz else 0
 
     def forward(self, hospital: str) -> Forward:
@@ -59,9 +59,9 @@ class Sending:
         measured = min(last, statistics_batches(job)) if self.has_statistics else 0
         settled = (min(last, most_batches(network, job, fits)) for fits in (True, False))
         return Forward(
-            _OPINIONS * (snapshots + own_ends) * measured,
-            _OPINIONS * (snapshots * next(settled) + own_ends * next(settled)),
-            _OPINIONS * scores * math.ceil(self._held_out(hospital) / job.batch_size),
+            self._copies * (snapshots + own_ends) * measured,
+            self._copies * (snapshots * next(settled) + own_ends * next(settled)),
+            self._copies * scores * math.ceil(self._held_out(hospital) / job.batch_size),
         )
 
     def by_purpose(self, hospital: str, study: StudyBytes) -> dict[str, int]:
@@ -84,7 +84,7 @@ class Sending:
         return {
             "training": job.epochs * (last_bytes(batches) + studies * study.features),
             "settling": (forward.measuring + forward.settling) * last_bytes(last) // last,
-            "scoring": _OPINIONS * job.epochs * self._held_out(hospital) * study.whole,
+            "scoring": self._copies * job.epochs * self._held_out(hospital) * study.whole,
             "control": job.steps_of(hospital) * _STEP_CONTROL_BYTES + passes * _PASS_CONTROL_BYTES,
         }
 

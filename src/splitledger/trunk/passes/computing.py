@@ -139,7 +139,7 @@ class Computing:
     ) -> None:
         activations = await self._receive_activations(granted, request.studies)
         await self._admission.take_workspace(granted)
-        statistics = await self._compute(self._model.measure, served.weights, activations, so_far)
+        statistics = await self._go_forward(self._model.measure, served, activations, so_far)
         self._admission.release_workspace(granted)
         named = self._statistics.remember(granted.channel.peer, statistics, request.statistics)
         await granted.channel.send(Measured(named))
@@ -149,10 +149,24 @@ class Computing:
     ) -> None:
         activations = await self._receive_activations(granted, request.studies)
         await self._admission.take_workspace(granted)
-        features = await self._compute(self._model.infer, served.weights, activations, statistics)
+        features = await self._go_forward(self._model.infer, served, activations, statistics)
         self._admission.release_workspace(granted)
         with granted.hospitals_turn():
             await granted.channel.send(Features(microseconds(granted.payloads.upload_s)), features)
+
+    async def _go_forward(
+        self,
+        run: Callable[[Buffer, Buffer, bytes], bytes],
+        served: Served,
+        sent: Buffer,
+        own: bytes,
+    ) -> bytes:
+        """Computes a pass that goes only forward. A lone server does so twice, on one upload."""
+        result = await self._compute(run, served.weights, sent, own)
+        if self._repeats.is_alone and result != await self._compute(run, served.weights, sent, own):
+            log.error("has computed a pass twice, with two results. Test its memory and processor.")
+            raise DeclinedError("miscomputed")
+        return result
 
     async def _receive_activations(
         self,

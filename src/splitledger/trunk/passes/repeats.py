@@ -70,6 +70,11 @@ class Repeats:
         self._logged: tuple[int | None, int] = None, 0  # where it was last disputed, and cleared
         self._alerts: collections.Counter[str] = collections.Counter()
 
+    @property
+    def is_alone(self) -> bool:
+        """Whether the job has no other server whose word would count."""
+        return not self._witnesses.others
+
     def lack(self) -> str:
         """Returns what this server waits for, if it must check every pass and cannot."""
         if not self.must_check():
