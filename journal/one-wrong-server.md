@@ -57,7 +57,8 @@ stored logs would have needed the old rule beside it. So the commands refuse, an
 | Clocks' readings in the log | It is exact only to their spacing, and needs a new kind of entry. |
 | **Ask another machine after the `Save`** | Chosen. It is one mechanism for all servers and for groups. |
 
-The first reading may be a heartbeat old, so a lease can be up to about half a second shorter than it says. A step is also refused if every server on another machine has been restarted since its grant.
+The first reading may be a heartbeat old. **We first counted that age against the lease,** which is exact, but a simulated job whose steps took 0.53 s of a lease of 0.7 s then never saved one. So the
+other clock counts only once it is half a second ahead, and a shorter suspension can go unseen. A step is refused if every server on another machine has been restarted since its grant.
 
 ## What is left
 

@@ -20,4 +20,4 @@ reads another machine's clock, before the grant and after the `Save` (`trunk/pas
 [The design](../one-wrong-server.md#a-suspended-machine) has the options, and `tests/simulation/test_unseen_faults.py` has the tests.
 
 **What is left.** If all the servers' machines are suspended together, and no time of day shows it, no server can know of the pause. The step is then saved late, but once and everywhere, and nobody has
-been told that it was refused. The same holds if the machine that is asked was suspended too.
+been told that it was refused. The same holds if the machine that is asked was suspended too. A pause of under half a second can go unseen, and then makes a step late by less than that.

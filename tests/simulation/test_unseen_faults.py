@@ -3,12 +3,15 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.training import Training
 from splitledger.protocol.entries import SaveGroup
+from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.passes.proposals import Proposals
 from tests.simulation import test_faulty_servers as grouped
+from tests.simulation.machines import Alliance
 from tests.simulation.test_cut_links import speed, training
 
 ON_ONE_MACHINE = pytest.param(  # see docs/reference/known-issues.md
@@ -94,3 +97,16 @@ def test_a_step_does_not_wait_out_its_lease_for_a_clock_that_is_gone(monkeypatch
         monkeypatch.setattr(Proposals, "save", losing)
         speed(alliance, 8)
         assert struck and speed(alliance, 2)
+
+
+def test_the_age_of_another_clocks_reading_shortens_no_lease(monkeypatch) -> None:
+    def aged(peers: Peers, readings) -> None:
+        note(
+            peers, {name: replace(each, now_s=each.now_s - 0.3) for name, each in readings.items()}
+        )
+
+    note, spawn = Peers.note_clocks, Alliance.spawn  # whose clocks would be up to a quarter off
+    monkeypatch.setattr(Alliance, "spawn", lambda self, name, host="", _=1: spawn(self, name, host))
+    monkeypatch.setattr(Peers, "note_clocks", aged)
+    with training("ab", studies=(320_000,), in_flight=1, lease_s=0.5) as alliance:
+        assert speed(alliance, 2) > 1

@@ -16,11 +16,13 @@ import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from splitledger.config.timing import LOOK_S, RETRY_S, SUSPECT_S
+from splitledger.config.timing import HEARTBEAT_S, LOOK_S, RETRY_S, SUSPECT_S
 from splitledger.protocol.messages import AskClock, Clock
 from splitledger.protocol.ports import LinkError, Network
 from splitledger.system.concurrency import now_s, stop
 from splitledger.trunk.membership.peers import Peers
+
+_BLUR_S = 2 * HEARTBEAT_S  # by which a reading may be old as it comes. So little shows no pause.
 
 Readings = Mapping[str, tuple[Clock, float]]  # by server, each with the time at which it came here
 
@@ -43,6 +45,7 @@ class Clocks:
         """Returns the latest that this server's clock could show now, had it never stood still.
 
         That is infinity if no server that `since` names answers by `until_s`, or while it is live.
+        It is minus infinity if the other clock shows no pause.
         """
         asked: dict[asyncio.Task[Clock], str] = {}
         try:
@@ -61,7 +64,8 @@ class Clocks:
                     if then and then.began_s == clock.began_s:
                         for late in itertools.takewhile(lambda t: t is not task, awaited):  # noqa: B023
                             self._peers.rest(asked[late], "timer", SUSPECT_S)
-                        return heard_s + clock.now_s - then.now_s
+                        latest_s = heard_s + clock.now_s - then.now_s
+                        return latest_s if latest_s > now_s() + _BLUR_S else -math.inf
                 hoped_for = (asked[task] for task in awaited if asked[task] in since)
                 if not (server or any(map(self._peers.is_live, hoped_for))):
                     break
