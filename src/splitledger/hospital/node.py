@@ -148,6 +148,8 @@ class HospitalPorts:
     note_resting: Callable[[], None] = lambda: None  # only a pause or its hours hold it back
     limits: Callable[[], Limits] | None = None  # as its node file has them now
     time_s: Callable[[], float] = time.time  # of day, which only its hours go by
+    # Returns those of the job's newcomers whom its site has yet to approve: see `welcome.py`.
+    unwelcome: Callable[[list[str]], list[str]] = lambda newcomers: []
     busy_percent: Callable[[], int] = int  # as in `Ask`
 
 
@@ -234,6 +236,7 @@ class Hospital:
         )
         boundary.until_working = limiting.until_working
         waits.cause = lambda: limiting.awaited() or home.missing_machine()
+        self._unwelcome: list[str] = []
         self._scorer = Scorer(
             name,
             job,
@@ -369,6 +372,7 @@ class Hospital:
         await race(
             self._submit(),
             self._tell_of_a_pause(),
+            self._tell_of_newcomers(),
             self._grants.run(),
             self._parts.keep_filing(),
             self._parts.tell_of_the_end(),
@@ -509,11 +513,18 @@ class Hospital:
         self._ports.note_resting()
         await asyncio.Event().wait()
 
+    async def _tell_of_newcomers(self) -> None:
+        while True:
+            await self._changed.until(lambda: self._unwelcome and self.state.batches.left)
+            with self._ports.waits.on(f"its site to approve the newcomer {self._unwelcome[0]}"):
+                await self._changed.until(lambda: not self._unwelcome)
+
     def _is_training(self) -> bool:
         return self._is_caught_up and self.state.batches.left > 0 and not self._is_held()
 
     def _is_held(self) -> bool:
-        return self.state.paused or self._scorer.is_far_behind or self.limiting.is_resting
+        is_resting = self.state.paused or self.limiting.is_resting
+        return is_resting or self._scorer.is_far_behind or bool(self._unwelcome)
 
     def _may_submit(self) -> bool:
         most = min(self._places.most_steps, self.state.batches.left)
@@ -574,6 +585,7 @@ class Hospital:
         """Acts on the news. Returns whether it took every fact, so that later news follow on."""
         state = self.state
         due = state.heard + len(news.items)
+        self._unwelcome = self._ports.unwelcome(news.newcomers if state.batches.left else [])
         state.addresses, self._trunk_version = news.addresses, news.version
         self._note_servers(news)
         self._servers.homes = news.homes

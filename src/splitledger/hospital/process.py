@@ -44,6 +44,7 @@ from splitledger.hospital.metrics import MetricsFiles
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.hospital.refusals import UntrainableError
 from splitledger.hospital.store import OtherResultError, OtherStudiesError
+from splitledger.hospital.welcome import Welcome
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import network_of
@@ -241,6 +242,8 @@ async def _take_part(
             ports = replace(ports, accept_studies=accept_studies, mirror=mirror_of(config))
             ports = replace(ports, note_joined=credentials.note_joined, turn=turn or 0)
             ports = replace(ports, is_served=turn is not None and not has_ended)
+            welcome = Welcome(credentials, config.run)
+            ports = replace(ports, unwelcome=lambda names: welcome.lacking_for(gate.policy, names))
             ports = replace(ports, job_records=JobRecordFiles(credentials.folder))
             ports = replace(ports, require_consent=require_consent, limits=limits)
             ports = replace(ports, busy_percent=OwnThreads(config.threads).busy_percent)

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 
 from splitledger.config.names import as_choices
 from splitledger.errors import BadInputError
+from splitledger.hospital.welcome import Welcome
 from splitledger.jobs import commands
 from splitledger.jobs.queue_replica import QueueReplica
 from splitledger.protocol.alliance import Alliance
@@ -43,6 +44,10 @@ async def invite(copy: QueueReplica, run: str, site: str, studies: int) -> Queue
 
 
 async def welcome(copy: QueueReplica, name: str, newcomer: str) -> None:
+    for known in (each for each in copy.known_jobs if each.name == name):
+        if newcomer in (notes := Welcome(copy.credentials, known.run)).awaited():
+            notes.approve(newcomer)  # it is in the job's log already, so the queue has no say
+            return
     async with commands.up_to_date(copy) as contacts:
         job, own = commands.job_named(copy, name), copy.config.name
         if own not in job.hospitals or own == newcomer:
@@ -50,7 +55,15 @@ async def welcome(copy: QueueReplica, name: str, newcomer: str) -> None:
         if newcomer not in job.invited:
             others = f" Name one of {as_choices(job.newcomers)}." if job.newcomers else ""
             raise BadInputError(f"{newcomer} has not been invited to job {name}.{others}")
+        Welcome(copy.credentials, job.run).approve(newcomer)
         await commands.say(copy, contacts, Welcomed(job.run, [*job.invited].index(newcomer)))
+
+
+def unapproved(copy: QueueReplica, job: Queued) -> Iterator[str]:
+    """Says, at a hospital, which newcomers have joined without the approval that it asks for."""
+    for site in [] if job.is_over else Welcome(copy.credentials, job.run).awaited():
+        if site not in job.retired:
+            yield f"{site} has joined without this site's `approve --newcomer {site}`."
 
 
 def described(queue: Alliance, job: Queued) -> Iterator[str]:

@@ -23,6 +23,7 @@ from splitledger.config.timing import (
     REFILL_TURN_S,
 )
 from splitledger.errors import BadInputError, LostStartError
+from splitledger.hospital.welcome import Welcome
 from splitledger.identity.credentials import Credentials
 from splitledger.jobs import consent, keeping
 from splitledger.jobs.children import run_command
@@ -351,6 +352,9 @@ class Site(Node):
     async def _see_to_newcomers(self) -> None:
         queue = self._copy.queue
         for job in queue.open:
+            with contextlib.suppress(OSError):  # its credentials may be older than the approval
+                for site in (each for by, each in job.welcomed if by == self._name):
+                    Welcome(self._copy.credentials, job.run).approve(site)
             for site in (each for each in job.newcomers if each != self._name):
                 if self._name in job.awaited_for(site, queue.asking):
                     command = f"`splitledger approve KIT {job.name} --newcomer {site}`"

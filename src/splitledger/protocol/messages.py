@@ -255,6 +255,7 @@ class News(Tagged, frozen=True):
     is_settling: bool = False  # the final snapshot is marked, and still lacks somebody's part
     limit: Limit = Limit()  # this hospital's, as the log has it by now
     voters: list[str] = []  # the servers whose results count, also those that are down
+    newcomers: list[str] = []  # the hospitals that were admitted after this one, and have not left
 
 
 class AskSnapshots(Tagged, frozen=True):

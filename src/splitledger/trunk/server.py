@@ -234,7 +234,12 @@ class TrunkServer(Keeper):
             timings,
         )
         self._feeds = Feeds(
-            archive, reader, peers, lambda: attachment.is_in_touch, shares.entries.take
+            archive,
+            reader,
+            peers,
+            lambda: attachment.is_in_touch,
+            shares.entries.take,
+            len(job.founding),
         )
 
         def has_steps() -> bool:

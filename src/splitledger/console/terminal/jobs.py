@@ -188,6 +188,7 @@ def _remarks(copy: QueueReplica, job: Queued) -> Iterator[str]:
     elif job.unanswered:
         yield f"The job is waiting for an answer from {_named(job.unanswered)}."
     yield from newcomers.described(copy.queue, job)
+    yield from newcomers.unapproved(copy, job)
     if job.is_removed:
         yield "The operator has removed the job from the trunk servers."
     if declined := _declined(job):

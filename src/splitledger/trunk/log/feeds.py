@@ -9,6 +9,7 @@ A server tells only what is on its own disk. So the servers' logs alone account 
 hospital has heard, which is what `verify` checks and `recover` keeps.
 """
 
+import itertools
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
@@ -35,6 +36,7 @@ class Feeds:
     _peers: Peers
     _is_in_touch: Callable[[], bool]
     _charge_for_an_entry: Callable[[str], Awaitable[None]]
+    _founders: int | None = None  # how many hospitals the job began with, if it still takes steps
 
     async def answer(self, channel: Channel, follow: Follow, is_newcomer: bool) -> None:
         """Sends the next facts, and then further ones as they come if the hospital stays."""
@@ -82,11 +84,18 @@ class Feeds:
             homes=self._peers.plan.homes.get(hospital, []),
             is_settling=state.is_trained and not state.finished,
             limit=state.limit_of(hospital),
+            newcomers=self._admitted_after(hospital),
             voters=self._voters(),
         )
 
     def _voters(self) -> list[str]:
         return [each for each in self._peers.holders if not self._peers.is_outvoted(each)]
+
+    def _admitted_after(self, hospital: str) -> list[str]:
+        state = self._archive.state
+        later = [*itertools.islice(state.accounts, self._founders or len(state.accounts), None)]
+        later = later[later.index(hospital) + 1 :] if hospital in later else later
+        return [each for each in later if each not in state.retired]
 
     async def snapshots(self, hospital: str) -> Snapshots:
         state = self._archive.state
