@@ -32,7 +32,7 @@ from splitledger.protocol.entries import (
     encode,
 )
 from splitledger.protocol.signatures import Signer
-from splitledger.protocol.steps import private_digest
+from splitledger.protocol.steps import private_digest, step_name, vote_digest
 from splitledger.storage.files import part_path
 from splitledger.storage.records import SqliteRecords
 from splitledger.system.concurrency import Waits, race
@@ -117,8 +117,15 @@ class Forger:
         with contextlib.closing(SqliteRecords(self.folder.state(node), Waits())) as records:
             asyncio.run(records.write([(table, key, encode(value))]))
 
-    def weights_after(self, hospital: str, steps: list[Saved]) -> bytes:
-        """What the hospital would hold had it applied the true gradients of `steps`."""
+    def retried(self, saved: Saved) -> Save:
+        """The step under the next ID, with the digest that its hospital would have voted then."""
+        again, gradient = under_next_id(saved.save), tasks.gradients_of(saved.index)[0]
+        secret = disks.secret_of(self.folder, again.step.id.hospital)
+        step = step_name(self.log.run, again.step)
+        return replace(again, private_digest=vote_digest(secret, step, self._true()[1][gradient]))
+
+    def _true(self) -> tuple[dict[str, Any], dict[str, bytes]]:
+        """The hospitals' models, and every value that the true log leads to."""
         job, values = self.log.job, {}
         secrets = {name: disks.secret_of(self.folder, name) for name in job.hospitals}
         models = {name: open_hospital(job, name, secret) for name, secret in secrets.items()}
@@ -126,6 +133,11 @@ class Forger:
         for task in tasks.plan(self.log, gone=set()):
             _, made = performer.perform(encode(task), [values[name] for name in task.needs])
             values |= zip(task.makes, made, strict=True)
+        return models, values
+
+    def weights_after(self, hospital: str, steps: list[Saved]) -> bytes:
+        """What the hospital would hold had it applied the true gradients of `steps`."""
+        models, values = self._true()
         state = models[hospital].initial_state()
         for saved in steps:
             gradient = values[tasks.gradients_of(saved.index)[0]]

@@ -42,7 +42,7 @@ def differing(result: Replayed) -> list[str]:
 def refuse_and_retry_last_step(forger: Forger) -> None:
     """A story that could have been true: the last step was refused, and saved on its second try."""
     first = forger.saved(SITE)[-1].save
-    second = under_next_id(first)
+    second = forger.retried(forger.saved(SITE)[-1])
     forger.substitute(first, Refuse(first.step, "lease-expired"), second)
     told = [(first, "refused"), (second, "submitted"), (second, "saved")]
     forger.write_history(SITE, [*forger.history(SITE)[:-1], *itertools.starmap(forger.line, told)])
