@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from torch.utils.data import random_split
 
 from splitledger.config.files import write_toml
+from splitledger.config.job import Privacy
 from splitledger.config.node import load_node
 from splitledger.config.scans import Scans
 from splitledger.data import drops, manifest, own_studies, sides
@@ -208,6 +209,21 @@ def test_items_whose_ids_have_been_corrected_are_dropped_or_kept_by_those(kit) -
     assert kit.drop("P77").studies == {"first": (1, 0)}
     ITEMS.remove(gone)
     assert kit.open().digest == first.digest
+
+
+def with_a_repeat(hospital: str) -> tuple:
+    every = items(hospital)
+    return [*every[:-10], every[-20]], every[-10:]
+
+
+def test_an_item_that_repeats_another_stays_out_of_the_validation_after_a_drop(kit) -> None:
+    with_a_dataset(kit, "with_a_repeat")
+    kit.job = replace(kit.job, privacy=Privacy(label_epsilon=1.0))
+    first = kit.join()
+    kit.drop("P3")
+    ITEMS.remove(3)
+    now = kit.open()
+    assert (now.digest, now.own.sides().scored) == (first.digest, first.own.sides().scored)
 
 
 def test_a_patient_of_the_test_dataset_is_found_and_leaves_the_cache(kit) -> None:

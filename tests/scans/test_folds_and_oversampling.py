@@ -10,6 +10,7 @@ from splitledger.config.versions import THIRD
 from splitledger.data.own_studies import OwnStudies
 from splitledger.data.sides import Past
 from splitledger.errors import BadInputError
+from splitledger.protocol.accounts import Batches
 from tests.scans.test_dropping_patients import drop
 from tests.scans.test_growing_folders import Site
 from tests.scans.test_three_splits import JOB, NAME, WANTED, edit, site, splits, whose
@@ -93,3 +94,14 @@ def test_a_stored_job_is_trained_as_it_began(tmp_path) -> None:
         [s.name for s in OwnStudies(job, NAME, e, WANTED).training] for e in (scans, later)
     )
     assert now == then
+
+
+@pytest.mark.parametrize("label", "01")
+def test_a_corrected_study_keeps_its_number_of_places(tmp_path, label: str) -> None:
+    first = (site := Site(tmp_path, oversample={"effusion": 3})).join()
+    name = next(each.name for each in first.own.training if each.labels[0] == int(label))
+    table = site.table.read_text()
+    site.table.write_text(table.replace(f"{name},{label}", f"{name},{1 - int(label)}"))
+    (now := site.open()).accept(Batches(24))
+    assert [each.name for each in now.own.training] == [each.name for each in first.own.training]
+    assert not site.open().changes and now.digest != first.digest

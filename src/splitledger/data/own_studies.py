@@ -113,7 +113,7 @@ class OwnStudies:
             self._leave_copies_out(fixed.manifest)
         self._balance = repeats.balance_of(self.training, scans, wanted)
         self._balance |= fixed.manifest.balance if fixed.manifest else {}
-        self.training = repeats.as_trained(self.training, scans, wanted, self._balance)
+        self.training = repeats.as_trained(self.training, scans, wanted, self._balance, self._times)
         for finding, times in self._balance.items():
             log.info("balances %s with the times %s, if absent and if present", finding, [*times])
         self.by_place = [*self.training]
@@ -144,6 +144,9 @@ class OwnStudies:
                 f"{self.origin}: {len(self._copies):,} studies, such as {self._copies[0].name}, "
                 "repeat another's picture. To protect its labels, this job trains on it only once."
             )
+
+    def _times(self, study: Study) -> int | None:
+        return self.selection.times_of(self._listing.rows[study.name], self.known[study.name].file)
 
     def _row_of(self, study: Study) -> bytes:
         return self.selection.marks_of_rows(self._listing.rows[study.name])[0]

@@ -4,12 +4,12 @@ A join of two tables repeats rows by accident, and a researcher repeats them to 
 a rare finding. To guess would either undo the one or bias the other, so `scans.repeated_rows` says.
 
 `scans.oversample` does the same without editing the table. A study's number of places follows from
-its own labels, and from no other study's. So the list replays, and outlasts a dropped patient.
+its own labels as the job began, and from no other study's. So it outlasts a drop or a correction.
 `"balanced"` does count all the studies, but only once: the job's manifest then keeps its times.
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from splitledger.config.names import plain
 from splitledger.config.scans import MOST_TIMES, Scans, line_for
@@ -55,9 +55,13 @@ def balance_of(training: list[Study], scans: Scans, wanted: Wanted) -> dict[str,
 
 
 def as_trained(
-    training: list[Study], scans: Scans, wanted: Wanted, balance: Mapping[str, tuple[int, int]]
+    training: list[Study],
+    scans: Scans,
+    wanted: Wanted,
+    balance: Mapping[str, tuple[int, int]],
+    fixed: Callable[[Study], int | None],
 ) -> list[Study]:
-    """Returns each study as often as an epoch trains on it."""
+    """Returns each study as often as an epoch trains on it, which the job may have `fixed`."""
     is_each, weights = scans.repeated_rows == "each", dict[int, tuple[int, ...]]()
     for at, given in _asked(scans, wanted).items():
         if isinstance(given, str):
@@ -84,7 +88,7 @@ def as_trained(
         most = max((pair[int(x > 0.5)] for x, pair in known if not math.isnan(x)), default=1)
         return most * (1 + study.repeats * is_each)
 
-    return [study for study in training for _ in range(times(study))]
+    return [study for study in training for _ in range(fixed(study) or times(study))]
 
 
 def _asked(scans: Scans, wanted: Wanted) -> dict[int, int | tuple[int, ...] | str]:

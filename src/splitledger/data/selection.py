@@ -127,6 +127,7 @@ class Selection:
         if any(entry in trained and entry not in named for entry in self._listed):
             named = self._items_by_entry({**items, **read(True)})
         found = (entry for entry in self._listed if entry in named)
+        trained.update(each for each in self._listed if each.rows[0] in self._manifest.copies)
         return {named[entry]: "train" if entry in trained else "val" for entry in found}
 
     def _items_by_entry(self, items: Mapping[str, ItemKey]) -> dict[Entry, str]:
@@ -152,6 +153,22 @@ class Selection:
         return named
 
     # Studies.
+
+    def times_of(self, rows: Sequence[str], file: bytes | None) -> int | None:
+        """Returns how many places the job gave the study with this file, or else these rows."""
+        for key in (marks := self.marks_of_rows(rows), file), file, marks:
+            if len(times := self._times.get(key, set())) == 1:
+                return min(times)
+        return None
+
+    @functools.cached_property
+    def _times(self) -> dict[object, set[int]]:
+        times = collections.defaultdict[object, set[int]](set)
+        places = collections.Counter(self._manifest.training if self._manifest else ())
+        for entry, count in places.items():
+            for key in (entry.rows, *entry.files[:1]), *entry.files[:1], entry.rows:
+                times[key].add(count)
+        return times
 
     def is_in_sides(self, name: str) -> bool:
         if not self._sides:

@@ -434,7 +434,8 @@ def list_dataset(
     for number, (kind, marked, dataset) in enumerate(made):
         for index in range(len(dataset)):
             name = doubts.study = f"{kind} {index}"
-            split = _side_of(marked, (chosen or {}).get(name), is_fixed=number < len(fixed))
+            in_job = chosen.get(name) if chosen and all(lengths) else None  # or they are drawn
+            split = _side_of(marked, in_job, is_fixed=number < len(fixed))
             if split in wanted.skipped:
                 unread.append(Study(name, _NO_LABELS, split, _not_to_be_read, None))
                 continue
