@@ -11,7 +11,7 @@ from torch import nn
 from torch.nn import functional
 from torch.nn.utils import prune
 
-from splitledger import SplitNetwork
+from splitledger import Setting, SplitNetwork
 from splitledger.config.versions import FOURTH
 from splitledger.errors import BadInputError
 from splitledger.learning.network.agreement import agreement_checks, require_agreement
@@ -23,6 +23,7 @@ from splitledger.learning.tensors import decode, encode, tensors_of
 from splitledger.results import export
 from splitledger.results.as_written import choice_for_results, for_results
 from tests.learning.one_site import OneSite, job_of
+from tests.learning.test_every_pass import build as build_plain
 
 SCANS = np.random.default_rng(0).normal(size=(8, 1, 8, 8))
 LABELS = np.eye(3)[[0, 1, 2, 0, 1, 2, 0, 1]]
@@ -374,3 +375,14 @@ def test_a_newcomer_fits_to_the_weights_that_a_stored_trunk_has():
     stored = (job := job_with("adapts by a method")).with_versions(FOURTH)
     fitting = network_of(replace(job, network=choice_for_results(stored)))
     assert fitting.trunk.initial.keys() == network_of(stored).trunk.initial.keys()
+
+
+def build_caching(setting):
+    model = build_plain(setting, trunk="is frozen").model
+    return SplitNetwork(model=model, input_shape=(1, 8, 8))
+
+
+def test_a_layer_that_stays_in_eval_may_cache_pretrained_weights(tmp_path, monkeypatch):
+    torch.save(build_caching(Setting(3)).model.state_dict(), tmp_path / "start.pt")
+    monkeypatch.setattr("splitledger.learning.network.building.folder_of", lambda _: tmp_path)
+    compare(job_of(build_caching, {}, {"cut_after": ("0", "1"), "weights": "start.pt"}))

@@ -97,8 +97,9 @@ class _Model:
         self.whole = as_one_module(built)
         self._layers = [*built.parts.values()] if built.model is None else [Logits(built.model)]
         self._norms = [each for each in self.whole.modules() if is_measured(each)]
-        self._statistics = [copy.deepcopy(each._buffers) for each in self._norms if training]
         move_weights(self.whole)
+        self.whole.train()  # again, as a layer that stays in `eval` may have cached other weights
+        self._statistics = [copy.deepcopy(each._buffers) for each in self._norms if training]
         if not training and self._norms:
             self._measure(network.made_up_scans(_MOST_WITH_GRADIENTS))
         own, names = tensors_of(self.whole), network.names_in_the_model

@@ -113,7 +113,8 @@ def checks_of(job: Job, findings: int | None = None, node: str = "") -> list[Che
     ]
     of_logits = functools.partial(given, len(network.parts))
     checks += [functools.partial(check_outputs, network), of_logits(_check_loss, network)]
-    checks += agreement_checks(network, fewest, job.batch_size)
+    if node != TRUNK or job.numerics.trunk != "portable":  # or every hospital will try the same
+        checks += agreement_checks(network, fewest, job.batch_size)
     if not job.has_common_bottom:
         checks.append(lambda: require_no_shared_draw(network, secret_bottom()))
     if (
