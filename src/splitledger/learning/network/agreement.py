@@ -149,14 +149,11 @@ class _Trial:
         with torch.set_grad_enabled(self._has_gradients), mending_norms(THIRD.arithmetic):
             try:
                 logits = self._model(self._scans)
-            except RuntimeError:
-                if (
-                    self._network.choice.cut_after
-                    or self._has_gradients
-                    or not self._model.training
-                ):
+            except Exception as error:
+                lacks_a_graph = self._model.training and not self._has_gradients
+                if self._network.choice.cut_after or not lacks_a_graph or is_passing(error):
                     raise
-                return  # a part that was given by hand may rely on a graph, as for `register_hook`
+                return  # a part that was given by hand may rely on one, as for `register_hook`
             slope = self._slope_of_own_loss(logits) if self._model.training else None
             wanted = self._with_gradients(logits)
             self._require_all_trained(wanted)

@@ -188,6 +188,7 @@ class Part:
         view.keys_draws = view._is_fixed = False
         if not has_own_kernels:
             view._kernels = functools.partial(keeping_autocast, True)
+            view.takes_channels_last = True  # so that its input stays as it lies
         return view
 
     def blend_statistics(self, state: Tensors, measured: Tensors) -> None:
