@@ -49,3 +49,29 @@ A step that is rebuilt goes to a second server only if the first has not given t
 ## What it costs
 
 Settling and scoring send exactly twice the bytes if the job has several servers, and `splitledger cuts` and the predicted times count that. Training sends what it did.
+
+| The main job's largest hospital sends | Before | Now |
+|---|---|---|
+| Training | 88.0 GiB | 88.0 GiB |
+| Settling, for which the final snapshot waits | 0.5 GiB | 1.0 GiB |
+| Scoring, which comes after the final snapshot | 1.0 GiB | 2.0 GiB |
+
+So the final snapshot waits for 32 further forward passes of each hospital: 1,280 in all, beside 100,000 steps. A hospital that has no steps left asks its two servers
+at once, and runs its bottom once for both. One that still trains asks them in turn, so that its steps keep their leases.
+
+We timed `splitledger run` with the stand-in, three servers, and two hospitals of 1,024 training and 1,024 held-out studies. All nodes shared two virtual cores of an
+AMD EPYC whose other cores were busy. The commits before and after the change ran in turn, and the times are from the hospitals' egress records.
+
+| Seconds | Before | Now |
+|---|---|---|
+| From the last vote to the last part | 1.41, 1.46, 2.31 | 3.07, 2.83, 2.99 |
+| Scoring | 1.15, 1.22, 1.49 | 2.52, 2.35, 2.51 |
+
+Where the processors are the limit, the job's end thus takes twice as long, or about 20 ms of two cores for each further pass. **Not measured:** the main job at full
+size, a real link, and a trunk with running statistics.
+
+## What is left
+
+- A server that errs only in forward passes is named in hospitals' logs, but not by `status`.
+- Two servers on one machine may both be asked, if no server elsewhere answers.
+- Statistics that an earlier release has filed wrongly stay in their snapshot, and a model that it left unsettled stays so.
