@@ -19,6 +19,7 @@ from splitledger.data import drops, manifest, own_studies, sides
 from splitledger.data.opening import open_held
 from splitledger.errors import BadInputError, LostPartError, NewDropError
 from splitledger.hospital import keeping
+from splitledger.hospital.starts import checkpoint_in
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
 from splitledger.jobs import rewind
@@ -113,6 +114,15 @@ def test_a_study_that_is_merged_into_a_dropped_patient_needs_a_checkpoint_too(ki
     write_study(kit.folder, second, f"P{first}")
     assert kit.drop(f"P{first}").studies == {"first": (2, 0)}
     assert drops.replaced_in(kit.credentials).places == {0, 1}
+
+
+def test_another_drop_replaces_a_stored_checkpoint_that_may_lack_a_settlement(kit) -> None:
+    kit.drop(patient := f"P{kit.train()[0]}")
+    true = drops.replaced_in(kit.credentials)
+    early = replace(checkpoint_in(true.kept.checkpoint), heard=20, unfiled=[0])
+    stored = drops.Replaced(true.places, replace(true.kept, checkpoint=encode(early)))
+    manifest.write_record(kit.credentials / drops.REPLACED, stored)
+    assert not kit.drop(patient).idle and drops.replaced_in(kit.credentials) == true
 
 
 def test_no_later_job_has_a_dropped_scan_whose_id_has_been_corrected(kit) -> None:

@@ -158,7 +158,18 @@ def sealed_mirror(config: NodeConfig) -> tuple[MirrorFolder, Seals]:
 
 def is_due(credentials: Path) -> bool:
     """Returns whether the job may still need dropped patients' files, for lack of a checkpoint."""
+    return has_no_start(credentials) or _may_lack_a_settlement(drops.replaced_in(credentials))
+
+
+def has_no_start(credentials: Path) -> bool:
+    """Returns whether it is unknown where the steps that can be computed again begin."""
     return bool(drops.pending_in(drops.fixed_in(credentials)) or unconfirmed(credentials))
+
+
+def _may_lack_a_settlement(replaced: drops.Replaced) -> bool:
+    """Release 0.5.0 noted no patients, and could keep a checkpoint from before the last `Join`."""
+    kept = replaced.kept
+    return bool(kept and not replaced.patients and checkpoint_in(kept.checkpoint).unfiled)
 
 
 def unconfirmed(credentials: Path, keys: Iterable[tuple[str, int]] = ()) -> drops.Kept | None:
@@ -236,8 +247,9 @@ class Taking:
 
     def take_all(self, saved: Batches) -> None:
         """The checkpoint on the disk must have every batch that can ever be `saved` so far."""
-        if self.unconfirmed:
-            drops.replace(self._credentials, frozenset(), self._kept())
+        if self.unconfirmed or _may_lack_a_settlement(drops.replaced_in(self._credentials)):
+            patients = self._fingerprint.own.selection.patients
+            drops.replace(self._credentials, frozenset(), self._kept(), patients)
         self._fingerprint.replace_pending(saved, self._kept)
         self.is_due, self.unconfirmed = False, None
 

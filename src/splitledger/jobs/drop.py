@@ -97,6 +97,8 @@ def drop(config: NodeConfig, ids: Sequence[str], anyway: bool, wait_s: float) ->
     for job in jobs:  # while the files may still be there, from which it was made
         if job.listed and not drops.fixed_in(job.credentials).manifest:
             manifest.write_record(job.credentials / manifest.NAME, job.listed)
+        if not dropping.is_due(job.credentials):  # so no earlier `Join` stands for what is new
+            drops.replace(job.credentials, frozenset(), None, earlier.patients)
     # A kit that lacks a drop may need a list of just those patients, although it knows them all.
     is_lacking = bool(_lacking_in(own.folder))
     new = [mark for mark in marks if is_lacking or mark not in earlier.patients]

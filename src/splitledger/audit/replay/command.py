@@ -26,7 +26,7 @@ from splitledger.audit.verify.blobs import check_gradients
 from splitledger.config.folder import RunFolder
 from splitledger.data import drops
 from splitledger.errors import BadInputError, FatalError, FencedError, UncheckedError
-from splitledger.hospital.dropping import is_due
+from splitledger.hospital.dropping import has_no_start
 from splitledger.hospital.home import PrunedError
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
@@ -101,7 +101,7 @@ def _drops_in(source: Source) -> dict[str, HospitalState]:
     found = {}
     for name in source.hospitals if source.log.job.data.findings else ():
         credentials = source.folder.credentials(name)
-        if is_due(credentials) and name not in source.log.state.retired:
+        if has_no_start(credentials) and name not in source.log.state.retired:
             raise UncheckedError(
                 f"{name} has dropped patients, and this job has yet to take that in. Start the "
                 "hospital, and replay the job once it has joined again."
