@@ -45,7 +45,7 @@ from splitledger.learning.network.traits import traits_of
 from splitledger.learning.network.user_code import code_digest, copy_code, folder_of, is_copied
 from splitledger.ledger.member.etcd import find_etcd
 from splitledger.operations.provision import node_config, write_node_file, zones_for
-from splitledger.operations.sizing import as_begun, in_words, sized
+from splitledger.operations.sizing import as_begun, check_payloads, in_words, sized
 from splitledger.protocol.lease import lease_for
 from splitledger.storage.files import exclusive, files_in, make_folder
 from splitledger.system.whole_files import DRAFT
@@ -64,6 +64,8 @@ def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Logbook]]
     job = as_begun(job, job_file, earlier := chosen_for_run(folder.root))
     job = sized(job, job_file, this_machine(), is_shared=True, is_new=earlier is None)
     _check_folder(job, job_file, folder)
+    if earlier is None:
+        check_payloads(job, job_file)
     _check_job(job, job_file)
     inherited, counts = {}, {}
     if not logbook_path(folder).exists():

@@ -43,8 +43,8 @@ from splitledger.identity.new_kits import RISKS_IN_SCANS
 from splitledger.learning.network.traits import traits_of
 from splitledger.learning.network.user_code import code_digest, copy_code, folder_of
 from splitledger.operations.layout import check_layout
-from splitledger.operations.sizing import as_begun, in_words, sized
-from splitledger.system.whole_files import copy_whole, make_folder, write_whole
+from splitledger.operations.sizing import as_begun, check_payloads, in_words, sized
+from splitledger.system.whole_files import DRAFT, copy_whole, files_in, make_folder, write_whole
 
 log = logging.getLogger(__name__)
 
@@ -85,6 +85,7 @@ def provision(
     if code:
         write_whole(folder.code_digest, f"{code}\n".encode())
     for name, kit in {OPERATOR: folder, **{name: folder.kit(name) for name in names}}.items():
+        _remove_drafts(name, kit)
         _give_credentials(name, kit, alliance, authorities, is_trial)
         make_folder(kit.node_file(name).parent)
         write_node_file(kit, _placed(name, authorities.run, alliance, zones), grown, is_trial)
@@ -92,6 +93,15 @@ def provision(
         if code and _has_code_beside_it(job) and (is_trial or role_of(name) != "hospital"):
             copy_code(job.network, kit.code)  # after the job file, by which `sources` knows a copy
     return new
+
+
+def _remove_drafts(name: str, kit: RunFolder) -> None:
+    """Deletes what an interrupted command has left in a kit, which a hospital takes for planted."""
+    own = Credentials(kit.credentials(name))
+    if not own.certificate.exists():  # or else a running node may be writing one
+        for folder in kit.root, kit.node_file(name).parent, own.folder:
+            for draft in files_in(folder, f"*{DRAFT}"):
+                draft.unlink()
 
 
 def _provisioned_job(folder: RunFolder) -> Job | None:
@@ -217,6 +227,8 @@ def tried(job: Job, path: Path, machine: Machine | None, is_new: bool) -> Job:
                 machine.cores,
                 chosen,
             )
+    if is_new:
+        check_payloads(job, path)
     check_budget(job, path, sizes_of(job))
     _tell_of_the_history(job, is_new)
     if job.network.files:
@@ -277,9 +289,10 @@ def _check_folder(folder: RunFolder, job: Job, alliance: Alliance) -> None:
             "node to this run, put it in `hosts` or `admitted` and leave the job file unchanged."
         )
     if folder.node_file(OPERATOR).exists() and folder.node_file(OPERATOR).stat().st_size:
-        Authorities(folder.authorities).require_those_of(folder.node(OPERATOR).run)
+        written = read_toml(folder.node_file(OPERATOR), NodeConfig)  # maybe before any job file
+        Authorities(folder.authorities).require_those_of(written.run)
         if job.data.npz:
-            _check_shares(job.grown(folder.node(OPERATOR).admitted), job.grown(alliance.admitted))
+            _check_shares(job.grown(written.admitted), job.grown(alliance.admitted))
 
 
 def _check_shares(before: Job, now: Job) -> None:

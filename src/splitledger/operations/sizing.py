@@ -23,10 +23,12 @@ from msgspec.structs import replace
 from splitledger.config.chosen import MOST_IN_FLIGHT, Chosen, Machine, left_open, only
 from splitledger.config.job import USUAL_IN_FLIGHT, USUAL_MEMORY_MIB, Job
 from splitledger.config.network import STAND_IN
+from splitledger.errors import BadInputError
 from splitledger.node.process import NODE_BYTES
 from splitledger.protocol.groups import bytes_for_groups, usual_members
 from splitledger.protocol.models import TrunkSizes
 from splitledger.protocol.timetable import FEWEST_RUNNING
+from splitledger.transport.channel import MAX_PAYLOAD_BYTES
 from splitledger.trunk.capacity import FEWEST_PASSES, budget_mib_for, passes_within
 
 _BYTES_A_THREAD = 128 << 20  # of a pass's activations. With less, threads mostly wait for others.
@@ -67,6 +69,22 @@ def sized(job: Job, job_file: Path, machine: Machine, *, is_shared: bool, is_new
     hospital_bytes = int(_HOSPITAL_SLACK * job.batch_size * network.hospital_study_bytes)
     needs = Needs(sizes, sizes.pass_bytes - network.held_bytes(0), hospital_bytes)
     return Sizing(job, left_open(job_file), needs, machine, is_shared).choose(is_new)
+
+
+def check_payloads(job: Job, job_file: Path) -> None:
+    """Refuses a job whose steps no message could carry. A message's sizes have 31 bits."""
+    from splitledger.learning.network.building import network_of
+
+    cut = network_of(job).cut
+    study_bytes = max(cut.activation_bytes, cut.feature_bytes)
+    if job.batch_size * study_bytes >= MAX_PAYLOAD_BYTES:
+        most = (MAX_PAYLOAD_BYTES - 1) // study_bytes
+        raise BadInputError(
+            f"{job_file}: a step would send {job.batch_size * study_bytes / 2**30:.2f} GiB across "
+            f"one cut, and must send less than {MAX_PAYLOAD_BYTES >> 30} GiB. "
+            + f"Lower `batch_size` to {most}. " * bool(most)
+            + "A cut at a narrower layer sends less."
+        )
 
 
 def in_words(job: Job) -> str | None:

@@ -364,5 +364,5 @@ def _append(file: FileIO, data: memoryview, is_cached: bool) -> None:
 def _discard(draft: Draft) -> None:
     file, draft.file = draft.file, None
     if file:
-        with contextlib.suppress(OSError), file:  # the next start removes what is left
-            Path(file.name).unlink()
+        with contextlib.suppress(OSError), contextlib.closing(file):  # which may be closed
+            Path(file.name).unlink()  # or else the next start removes it

@@ -12,7 +12,6 @@ import contextlib
 import hmac
 import ipaddress
 import math
-import os
 import re
 import secrets
 import sqlite3
@@ -33,6 +32,7 @@ from splitledger.console.web.page import page
 from splitledger.console.web.store import Store
 from splitledger.console.web.watch import LOOK_EVERY_S
 from splitledger.errors import BadInputError
+from splitledger.identity.credentials import write_private
 from splitledger.system.concurrency import now_s
 
 _HEADERS = {
@@ -174,10 +174,8 @@ class _Routes:
 def _token(path: Path) -> str:
     """It is made once, so that a link and Prometheus go on working after a restart."""
     try:
-        path.parent.mkdir(mode=0o700, exist_ok=True)
-        if not path.exists():
-            with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "w") as file:
-                file.write(secrets.token_urlsafe(24))
+        if not (path.exists() and path.stat().st_size):  # an empty one is of a failed write
+            write_private(path, secrets.token_urlsafe(24).encode())
         token = path.read_text(errors="replace").strip()
     except OSError as error:
         raise BadInputError(

@@ -165,6 +165,7 @@ class Disk:
             folder.rename(folder.with_name(f"deleted-{folder.name}"))
         self._ranks.pop(folder, None)
         for remains in files_in(self._state_dir, "deleted-*"):
+            sync_folder(self._state_dir)
             shutil.rmtree(remains, ignore_errors=True)
 
     def _folders(self) -> list[Path]:
