@@ -162,6 +162,15 @@ def test_a_retired_node_is_not_renewed_nor_one_that_may_be(scene) -> None:
     assert "can say" in why_it_has_left(SITE, scene.queue, {})
 
 
+@pytest.mark.parametrize("how", ["declined", "left_out"])
+def test_a_withdrawal_is_no_retirement_and_undoes_none(scene, how: str) -> None:
+    queue, job = scene.queue, scene.queue.first
+    setattr(job, how, {SITE: 1} if isinstance(getattr(job, how), dict) else {SITE})
+    assert not why_it_has_left(SITE, queue, {job.run: {SITE}})
+    job.retired = frozenset([SITE])
+    assert "retired" in why_it_has_left(SITE, queue, {job.run: {SITE}})
+
+
 def test_the_last_job_in_which_a_hospital_took_part_decides(scene) -> None:
     queue, first = scene.queue, scene.queue.first
     first.turns, first.ended = (

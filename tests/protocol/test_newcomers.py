@@ -10,6 +10,7 @@ from splitledger.protocol.notices import (
     LeftOut,
     Offer,
     Open,
+    Retirements,
     Welcomed,
 )
 from tests import notices
@@ -64,6 +65,14 @@ def test_the_first_job_waits_for_a_site_that_asks_too() -> None:
     assert not job.entered
     say(queue, (SITES[0], Welcomed(FIRST, 0)))
     assert job.entered == [NEW]
+
+
+@pytest.mark.parametrize("site", [SITES[0], "admitted-earlier"])
+def test_the_first_job_does_not_wait_for_a_retired_site(site) -> None:
+    queue = queue_of((site, Asks(FIRST, 0, True)), ("operator", Invited(FIRST, NEW, 5)))
+    assert not queue.first.entered
+    say(queue, ("trunk-0", Retirements(FIRST, (0, 9), (site,))))
+    assert queue.first.entered == [NEW]
 
 
 def test_a_hospital_is_in_one_job_at_a_time() -> None:

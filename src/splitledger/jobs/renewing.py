@@ -124,6 +124,8 @@ def why_it_has_left(name: str, queue: Alliance, logs: dict[str, set[str]]) -> st
     else:
         jobs = sorted((e for e in queue.jobs if name in e.had_a_turn), key=lambda e: e.place)[-1:]
     for job in jobs:
+        if job.stays_away(name) and name not in job.retired:
+            continue  # its log says the same of a withdrawal, which is from this job alone
         if job.is_open and job.run not in logs:
             return f"no trunk server can say yet whether job {job.name} has retired it"
         at_its_end = {*job.ended.known} - {*job.ended.hospitals} if job.ended else set()

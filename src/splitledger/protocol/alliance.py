@@ -272,7 +272,7 @@ class Alliance:
             is_its_site = not job.knows_its_sites or signer.name in job.job.hospitals
             return is_its_site and statement.newcomer < len(job.invited)
         if isinstance(statement, Retirements):
-            return job.knows_its_sites and {*statement.sites} <= {*job.job.hospitals}
+            return all(map(job.may_have, statement.sites))
         is_general = isinstance(
             statement, Dismissed | Asks | Serving | Enrolled | ZonesNamed | Revoke
         )

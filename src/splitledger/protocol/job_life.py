@@ -205,9 +205,10 @@ class _Case:
             return news
         if (count := len(status.roster.places)) > len(job.roster) and not self._additions():
             news.append(Grown(job.run, count))
-        # The queue needs no word of a site that stays away, or of a job that runs alone.
-        retired = tuple(site for site in job.job.hospitals if site in status.retired)
-        is_news = job.knows_its_sites and not all(map(job.stays_away, job.retired ^ {*retired}))
+        # The queue needs no word of a site that has left the log only because it stays away.
+        sites = sorted(filter(job.may_have, status.retired))
+        retired = tuple(site for site in sites if site in job.retired or not job.stays_away(site))
+        is_news = not all(map(job.stays_away, job.retired ^ {*retired}))
         if is_news and (as_of := (status.generation.number, status.position)) > job.retired_as_of:
             news.append(Retirements(job.run, as_of, retired))
         if job.finished and not status.finished and job.finished_by in self._look.queue.revoked:

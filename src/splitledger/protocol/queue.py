@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 from splitledger.config.job import USUAL_MEMORY_MIB, Job
+from splitledger.config.names import is_hospital
 from splitledger.protocol.notices import (
     Answer,
     Close,
@@ -88,6 +89,10 @@ class Queued:
     def knows_its_sites(self) -> bool:
         """Whether its offer names them all. Otherwise only its log knows whom it has admitted."""
         return not self.is_first
+
+    def may_have(self, name: str) -> bool:
+        """Whether its log can have a hospital of that name."""
+        return name in self.job.hospitals if self.knows_its_sites else is_hospital(name)
 
     def is_offered_to(self, site: str) -> bool:
         return site in self.job.hospitals or site in self.invited
