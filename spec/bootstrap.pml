@@ -10,6 +10,7 @@
  * With SHARED_ZONE, members 0 and 1 may lose their disks together. A member that has lost its disk
  * has not voted since its process started, so `lost` stands for the members that the code doubts.
  * The code also doubts a member that has only restarted, which can only make a bootstrap wait.
+ * A process that is older than the ledger's generation has never stopped here, and is not doubted.
  *
  * Checked: one entry at most is ever committed, and no bootstrap could leave it out.
  */

@@ -236,3 +236,12 @@ def test_a_server_that_is_too_full_to_start_the_process_keeps_no_caller_waiting(
         for time_s in 0, 60:
             monkeypatch.setattr("splitledger.jobs.server.now_s", lambda at=time_s: at)
             assert server.open("operator", "") == (not time_s)
+
+
+def test_a_recovery_waits_little_for_the_jobs_that_it_has_seen(clock):
+    asked, runs, began_s = reopen_requests.ReopenRequests(), {*"abcdefgh"}, clock.now_s
+    for run in sorted(runs):
+        while run not in asked.granted(runs, is_recovering=True):
+            asked.note("operator", run)
+            clock.now_s += 1
+    assert clock.now_s - began_s < PLACE_S

@@ -98,7 +98,7 @@ class Alliance:
     def generation_numbered(self, number: int) -> Generation:
         return self.generation.back_to(number)
 
-    def summon(self, generation: Generation, _) -> Generation:
+    def summon(self, generation: Generation, *_) -> Generation:
         return generation
 
     def declare(self, generation: Generation) -> Generation:

@@ -1,5 +1,6 @@
 """When a bootstrap is allowed, and from which copy of the log."""
 
+import asyncio
 import itertools
 from pathlib import Path
 from unittest import mock
@@ -9,6 +10,8 @@ from msgspec.structs import replace
 
 from splitledger.config.node import NodeConfig
 from splitledger.config.zones import Zones
+from splitledger.errors import BadInputError
+from splitledger.ledger.gateway import MemberError
 from splitledger.ledger.layout import Bootstrap
 from splitledger.ledger.member import etcd, process
 from splitledger.ledger.member.backup import Backup
@@ -61,6 +64,30 @@ def test_two_members_of_one_zone_and_a_laggard_wait_for_the_fourth() -> None:
     assert isinstance(verdict(replace(EMPTY, has_voted=True), old, laggard), Wait)
     without_one_of_them = dict(zip(MEMBERS[1:], [old, laggard, old], strict=True))
     assert isinstance(decide(without_one_of_them, FIRST_GENERATION), BootstrapFrom)
+
+
+def test_a_new_generation_begins_without_the_fourth_only_if_a_process_has_seen_it_begin() -> None:
+    blank = replace(EMPTY, zones=Zones(named_s=1, of=dict(zip(MEMBERS, "NNSW", strict=True))))
+    restarted = replace(blank, has_run_no_etcd=True)
+    founder = replace(restarted, is_founder=True)
+    assert isinstance(verdict(founder, restarted, restarted), BootstrapFrom)
+    assert isinstance(verdict(restarted, restarted, founder), Wait)
+    emptied = replace(founder, has_run_no_etcd=False)
+    assert isinstance(verdict(emptied, restarted, founder), Wait)
+    assert isinstance(verdict(replace(founder, reached=1), restarted, founder), Wait)
+
+
+def test_an_etcd_that_can_never_join_says_so(tmp_path: Path) -> None:
+    (program := tmp_path / "etcd").write_text("#!/bin/sh\necho etcd Version: 3.4.23")
+    program.chmod(0o755)
+
+    def beside(*lines) -> None:
+        others = [mock.Mock(cluster_line=mock.AsyncMock(side_effect=[each])) for each in lines]
+        asyncio.run(etcd.require_to_fit(program, others))
+
+    beside(MemberError("down"), (), (3, 0), (3, 4))
+    with pytest.raises(BadInputError, match=r"is etcd 3\.4, and cannot join.*3\.5"):
+        beside(MemberError("down"), (3, 5))
 
 
 def test_one_disk_is_enough_beside_a_lost_zone_and_a_member_that_never_took_part() -> None:

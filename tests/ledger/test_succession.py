@@ -162,3 +162,10 @@ def test_a_queue_is_not_cut_where_another_was_measured() -> None:
     world.run(lambda: world.now_s > 5)
     assert own.queue.records == TRUE.records and "queue is not the one" in follower.describe()
     running.unwind()
+
+
+def test_only_a_process_from_before_the_declaration_has_seen_a_generation_begin(nodes) -> None:
+    older, newer = (nodes.running[name].succession for name in NODES[1:])
+    news = nodes.authorities.summon(LATER, [older.nonce, newer.nonce], [older.nonce])
+    assert older.hear(b"", news.summons) and newer.hear(b"", news.summons)
+    assert (older.seen_to_begin, newer.seen_to_begin) == (LATER.number, None)

@@ -114,6 +114,7 @@ class Member:
         )
         core = SimpleNamespace(serials=())
         lists = SimpleNamespace(generation=self.generation, guard=lambda tls: tls, core=core)
+        lists.succession = SimpleNamespace(seen_to_begin=None)
         trust = SimpleNamespace(revocations=lists, is_revoked=False, certificate_obstacle=None)
         try:
             await process._Member(config, trust, *[self.log] * 3).run()
@@ -148,6 +149,7 @@ def members_in(world: World) -> Iterator[None]:
         },
         etcd: {
             "find_etcd": lambda: None,
+            "require_to_fit": lambda *_: asyncio.sleep(0),
             "listen_addresses": lambda config: (f"{config.name}:1", f"{config.name}:2"),
             "flags": lambda _, folder, cluster: (folder, cluster),
             "running": _running,

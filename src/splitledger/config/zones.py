@@ -5,7 +5,7 @@ the time at which they were last changed. Wherever two versions meet, the later 
 trunk server with a new node file is enough to bring them into the log: see `protocol/roster.py`.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Annotated
 
 from msgspec import Meta
@@ -49,6 +49,11 @@ class Zones(Section, frozen=True, kw_only=True):
 
     def nodes_in(self, zone: str) -> list[str]:
         return [node for node, its in self.of.items() if its == zone]
+
+    def first_together(self, nodes: Collection[str]) -> list[str]:
+        """Returns those of the nodes that are in the first zone which has several of them."""
+        by_zone = ([node for node in self.nodes_in(zone) if node in nodes] for zone in self.names)
+        return next((together for together in by_zone if len(together) > 1), [])
 
     @property
     def names(self) -> list[str]:

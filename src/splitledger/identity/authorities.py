@@ -194,7 +194,8 @@ class Authorities:
 
     def generation_numbered(self, number: int) -> Generation:
         """A later generation that began after a restore has other cuts for that number."""
-        kept = map(self._signed_generation, self._folder.glob("generation*"))
+        declared = (path for path in self._folder.glob("generation*") if not path.suffix)
+        kept = map(self._signed_generation, declared)
         later = [each.generation for each in kept if each.generation.number >= number]
         return min(later, key=lambda each: each.number, default=self.generation).back_to(number)
 
@@ -207,10 +208,15 @@ class Authorities:
             write_private(self.generation_file, sign_generation(generation, key))
         return generation
 
-    def summon(self, generation: Generation, nonces: Collection[bytes]) -> Revoked:
-        """Returns the news that brings the processes with these nonces into that generation."""
+    def summon(
+        self, generation: Generation, nonces: Collection[bytes], older: Collection[bytes] = ()
+    ) -> Revoked:
+        """Returns the news that brings the processes with these nonces into that generation.
+
+        `older` has the nonces that were heard before the generation was declared.
+        """
         key = read_key(self._folder / "core-key.pem")
-        summons = sign_summons(sign_generation(generation, key), nonces, key)
+        summons = sign_summons(sign_generation(generation, key), nonces, older, key)
         return replace(self.revoked(), summons=summons)
 
     def order_switch(self, release: Release) -> bytes:

@@ -34,6 +34,7 @@ _SUMMONS = b"a summons: "  # which neither a generation nor a job's name begins 
 class _Summons(msgspec.Struct, frozen=True):
     generation: bytes  # signed
     nonces: list[bytes]
+    older: list[bytes] = []  # of the processes that ran before that generation was declared
 
 
 def sign(value: object, key: ec.EllipticCurvePrivateKey, kind: bytes = b"") -> bytes:
@@ -55,9 +56,12 @@ def sign_generation(generation: Generation, key: ec.EllipticCurvePrivateKey) -> 
 
 
 def sign_summons(
-    signed: bytes, nonces: Collection[bytes], key: ec.EllipticCurvePrivateKey
+    signed: bytes,
+    nonces: Collection[bytes],
+    older: Collection[bytes],
+    key: ec.EllipticCurvePrivateKey,
 ) -> bytes:
-    return sign(_Summons(signed, sorted(nonces)), key, _SUMMONS)
+    return sign(_Summons(signed, sorted(nonces), sorted(older)), key, _SUMMONS)
 
 
 class SignedGeneration:
@@ -92,6 +96,7 @@ class Succession(SignedGeneration):
         super().__init__(authority, path)
         self.nonce = secrets.token_bytes(8)
         self._offers: dict[int, bytes] = {}
+        self.seen_to_begin: int | None = None  # the last generation that is newer than this process
 
     @property
     def offers(self) -> dict[int, bytes]:
@@ -104,4 +109,8 @@ class Succession(SignedGeneration):
             self._offers[later.number] = offer
         is_named = self.nonce in summons
         told = verified(summons, self._authority, _SUMMONS, _Summons) if is_named else None
-        return told is not None and self.nonce in told.nonces and self.take(told.generation)
+        if not (told and self.nonce in told.nonces and self.take(told.generation)):
+            return False
+        if self.nonce in told.older:
+            self.seen_to_begin = self.generation.number
+        return True

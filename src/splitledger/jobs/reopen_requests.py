@@ -7,7 +7,7 @@ servers have places of their own.
 """
 
 from splitledger.config.node import role_of
-from splitledger.config.timing import PLACE_S
+from splitledger.config.timing import CLOSED_FOR_PEERS_S, PLACE_S
 from splitledger.system.concurrency import now_s
 
 PLACES = 2
@@ -36,22 +36,23 @@ class ReopenRequests:
         for each in self._of_servers, self._of_others, self._turns_s:
             each.pop(run, None)
 
-    def granted(self, possible: set[str]) -> set[str]:
+    def granted(self, possible: set[str], is_recovering: bool = False) -> set[str]:
+        """`recover` needs a glance at every job in turn, and nothing trains until it has ended."""
         for run in {*self._of_servers, *self._of_others} - possible:
             self.forget(run)
         for line in (lines := (self._of_servers, self._of_others)):
-            self._make_way(line)
+            self._make_way(line, CLOSED_FOR_PEERS_S if is_recovering else PLACE_S)
         placed = (run for line in lines for run in [*line][:PLACES])
         self._granted_s = {run: self._granted_s.get(run, now_s()) for run in placed}
         return {*self._granted_s}
 
-    def _make_way(self, line: dict[str, str]) -> None:
+    def _make_way(self, line: dict[str, str], first_turn_s: float) -> None:
         """A caller that has a place can take only its own."""
         placed, waiting = [*line][:PLACES], [*line][PLACES:]
         for run in placed:
             others = {line[each] for each in placed} - {line[run]}
             due = [each for each in waiting if line[each] not in others]
-            turn_s = min(self._turns_s.get(each, PLACE_S) for each in (run, *due))
+            turn_s = min(self._turns_s.get(each, first_turn_s) for each in (run, *due))
             if due and now_s() > self._granted_s.get(run, now_s()) + turn_s:
                 self.forget(run)  # whoever still needs it asks again, and is last
                 self._turns_s[run] = 2 * turn_s

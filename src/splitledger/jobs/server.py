@@ -246,7 +246,8 @@ class Server(Node):
         open_duties = [Duty(job.run, job.attempt, basis=self._turn_of(job)) for job in opened]
         sound = {job.run: job for job in self._kept() if not self._is_failing(job.run)}
         self._hear_of_starts()
-        wanted = self._reopening.granted({*sound}) | {job.run for job in self._to_refill()}
+        wanted = self._reopening.granted({*sound}, self._follower.generation.is_ending)
+        wanted |= {job.run for job in self._to_refill()}
         closed = (job for run, job in sound.items() if run in wanted)
         return [*open_duties, *map(self._keeping, closed)]
 

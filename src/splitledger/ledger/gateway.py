@@ -216,6 +216,13 @@ class Gateway:
             raise MemberError(f"{self.address}: it does not report its syncs")
         return Syncs(float(found[1]), float(found[2]))
 
+    async def cluster_line(self) -> tuple[int, ...]:
+        """Returns the oldest line of etcd that could join, such as (3, 5), once that is decided."""
+        with _as_member_error(self.address):
+            async with self._session.get(f"https://{self.address}/version") as page:
+                found = re.search(rb'"etcdcluster":"(\d+)\.(\d+)', await page.read())
+        return tuple(map(int, found.groups())) if found else ()
+
     async def hand_over(self, peer_id: int) -> None:
         """Has the leader pass the lead on."""
         await self._call("maintenance/transfer-leadership", {"targetID": str(peer_id)}, dict)

@@ -28,7 +28,7 @@ each server's `serve`, and in the second, every one of those logs is measured an
 import asyncio
 import contextlib
 import itertools
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -58,8 +58,9 @@ Survey = Mapping[str, Status | None]
 
 _WAYS_OUT = (
     "Nothing has changed. If the others were restored from a backup, stop {0}, move aside its "
-    "`nodes/`, its `jobs/` and any file `generation` in its credentials, and start it again. "
-    "Otherwise stop the servers that are wrong, and name each of them with `--without`."
+    "`nodes/`, its `jobs/` and any files `generation` and `stored-*` in its credentials, and "
+    "start it again. Otherwise stop the servers that are wrong, and name each of them with "
+    "`--without`."
 )
 
 
@@ -311,6 +312,7 @@ class _Recovery:
             ) from None
 
     async def _begin(self, new: Generation) -> Status:
+        older = frozenset(self._operator.nonces)  # as they are before the declaration
         statuses = await self._until_all(
             lambda status: status.generation == new and status.ready,
             ORDER_PATIENCE_S,
@@ -318,6 +320,7 @@ class _Recovery:
             "command again.",
             self._authorities.declare(new),
             _counted,
+            older,
         )
         return max(statuses.values(), key=lambda status: status.position)
 
@@ -333,12 +336,13 @@ class _Recovery:
         otherwise: str,
         news: Generation | None = None,
         among: Callable[[Survey], list[str]] = _not_gone,
+        older: Collection[bytes] = (),
     ) -> dict[str, Status]:
         """Tells the servers the news, until the condition holds for each of those `among` them."""
         operator, until_s = self._operator, now_s() + within_s
         while True:
             if news:  # whose answers have the nonces for the next turn
-                await operator.revoke(self._authorities.summon(news, operator.nonces))
+                await operator.revoke(self._authorities.summon(news, operator.nonces, older))
             survey = await operator.survey()
             heard = {name: of for name, of in survey.items() if of and name not in self._without}
             named = among(dict.fromkeys(survey) | heard) if heard else []
@@ -429,9 +433,11 @@ class _ServedRecovery(_Recovery):
                 "command again."
             )
         jobs = {label: self._of_job(label, statuses) for label in logs}
-        stopped = {label: await jobs[label].until_stopped(its, None) for label, its in logs.items()}
+        stopped, longest = {}, {}
+        for label, generation in logs.items():  # in one visit, as few closed jobs are open at once
+            stopped[label] = await jobs[label].until_stopped(generation, None)
+            longest[label] = await jobs[label].longest_of(stopped[label])
         self._require_none_lost(statuses, stopped)
-        longest = {label: await jobs[label].longest_of(of) for label, of in stopped.items()}
         cuts = {label: its for label, its in ends.items() if its}
         cuts |= {label: status.position for label, status in longest.items()}
         hashes = {label: status.chain_hash for label, status in longest.items()}

@@ -2,6 +2,7 @@
 
 It lies beside the server's credentials, where the loss of the state folder leaves it. Without it,
 `splitledger recover` could not tell servers that have lost their logs from ones that had no more.
+It falls only if a working ledger has a shorter log, as after the other servers were restored.
 """
 
 import asyncio
@@ -29,7 +30,7 @@ class StoredNote:
     async def keep_noting(self, stored: Callable[[], int]) -> None:
         while True:
             await asyncio.sleep(NOTE_REACHED_EVERY_S)
-            if (position := stored()) > self.position:
+            if (position := stored()) != self.position:
                 line = with_checksum(b"%d" % position)
                 with contextlib.suppress(OSError, RuntimeError):  # the latter for want of a thread
                     await asyncio.to_thread(write_durably, self._path, line)

@@ -367,7 +367,7 @@ class Story:
 
         authorities = SimpleNamespace(generation=oracle.generation, declare=declare)
         authorities.generation_numbered = oracle.generation.back_to
-        authorities.summon = lambda generation, _: generation
+        authorities.summon = lambda generation, *_: generation
         operators = lambda label: FakeOperator(self, label)  # noqa: E731
         recovery = _ServedRecovery(operators(QUEUE), authorities, without, None, operators)
         try:

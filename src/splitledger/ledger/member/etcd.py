@@ -9,15 +9,17 @@ import re
 import shutil
 import socket
 import subprocess
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Iterable, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
 from splitledger.config.job import MEMBERS
 from splitledger.config.node import NodeConfig, split_address
+from splitledger.config.timing import MEMBER_PATIENCE_S
 from splitledger.errors import BadInputError
 from splitledger.identity.credentials import Credentials
 from splitledger.identity.revocations import Revocations
+from splitledger.ledger.gateway import Gateway, MemberError
 from splitledger.ledger.member.pace import Pace
 from splitledger.node.process import dying_with_us
 from splitledger.system.concurrency import stop
@@ -80,6 +82,25 @@ def find_etcd() -> Path:
             f"release of either. {_FIX}"
         )
     return Path(found)
+
+
+async def require_to_fit(program: Path, others: Iterable[Gateway]) -> None:
+    """Raises if the others' cluster has settled on a later line, which this etcd can never join."""
+    said = await asyncio.to_thread(
+        subprocess.run, [program, "--version"], capture_output=True, text=True
+    )
+    if not (found := re.search(r"etcd Version: (\d+)\.(\d+)", said.stdout)):
+        return
+    own = tuple(map(int, found.groups()))
+    for other in others:
+        with contextlib.suppress(MemberError, TimeoutError):  # it asks again after its next try
+            async with asyncio.timeout(MEMBER_PATIENCE_S):
+                theirs = await other.cluster_line()
+            if theirs > own:
+                raise BadInputError(
+                    f"{program} is etcd {own[0]}.{own[1]}, and cannot join the other members, "
+                    f"which run {theirs[0]}.{theirs[1]}. Put that version first on PATH."
+                )
 
 
 def listen_addresses(config: NodeConfig) -> tuple[str, str]:

@@ -154,12 +154,14 @@ class _Member:
         self._standing_back_s = MEMBER_PATIENCE_S  # grows with each such etcd, until one votes
         self._has_voted = self._is_invited = False  # its last etcd
         self._has_ever_voted = False  # any etcd of this process
+        self._has_run_no_etcd = True
+        self._is_founder = trust.revocations.succession.seen_to_begin == generation.number
         self._others_wait = False  # any of them, when it last looked
 
     async def run(self) -> None:
         while True:
             way_in = await self._wait_for_a_way_in()
-            self._failed_to_start = self._has_voted = False
+            self._failed_to_start = self._has_voted = self._has_run_no_etcd = False
             self._is_invited = isinstance(way_in, Invitation)
             self._commits_s.extend([0.0, 0.0])
             try:
@@ -171,6 +173,9 @@ class _Member:
             if self._failed_to_start:
                 self._standing_back_s = min(self._standing_back_s * 1.5, LONGEST_MEMBER_PATIENCE_S)
                 await self._outlast_errors(self._try_the_disk)
+            if self._failed_to_start and not self._is_invited:
+                with contextlib.suppress(OSError):
+                    await etcd.require_to_fit(self._program, self._others.values())
             if self._patience_s > MEMBER_PATIENCE_S:  # two in a row never came to vote
                 await asyncio.sleep(LOOK_S)
             # On a very slow disk or link, impatience would start it over and over for ever.
@@ -234,7 +239,14 @@ class _Member:
         self._say_waiting("its disk to be read")
         found = await self._outlast_errors(lambda: self._at_disk.run(self._disk.read))
         sync_s = await self._at_disk.run(self._disk.time_a_sync)
-        return replace(found, has_voted=self._has_ever_voted, zones=self.zones, sync_s=sync_s)
+        return replace(
+            found,
+            has_voted=self._has_ever_voted,
+            zones=self.zones,
+            sync_s=sync_s,
+            is_founder=self._is_founder,
+            has_run_no_etcd=self._has_run_no_etcd,
+        )
 
     async def _outlast_errors(self, call: Callable[[], Awaitable[T]]) -> T:
         while True:

@@ -13,7 +13,8 @@ The three that bootstrap run no etcd, so no earlier cluster can commit again.
 
 Two members that share a zone may lose their disks together. A bootstrap that read those two and a
 third could miss a commit, so it waits for the fourth member. It need not wait if one of the two has
-voted since its process started, because that member did not go down with a lost zone.
+voted since its process started, because that member did not go down with a lost zone. Nor did
+one whose process is older than the ledger's generation, as `recover` certifies in its summons.
 
 That is the whole argument. The rest of `decide` only notices losses beyond the fault model.
 """
@@ -74,6 +75,15 @@ class Found(msgspec.Struct, frozen=True):
     zones: Zones = NO_ZONES  # of its node file
     sync_s: float = 0.0  # how long a sync has just taken there
     saw_removal: bool = False  # of the first job's ledger, under release 0.2.0
+    is_founder: bool = False  # its process is older than the generation
+    has_run_no_etcd: bool = False  # in this generation, since its process started
+
+    @property
+    def has_forgotten_nothing(self) -> bool:
+        """Whether its process can vouch for that, even if the others of its zone were lost."""
+        if self.is_founder and self.has_run_no_etcd and self.is_blank:
+            return True
+        return (self.has_voted or self.is_founder) and self.remembers
 
     @property
     def is_blank(self) -> bool:
@@ -151,6 +161,5 @@ def _without_a_removed_ledger(disks: Mapping[str, Found]) -> Mapping[str, Found]
 def _lost_together(disks: Mapping[str, Found]) -> list[str]:
     """Returns the members of a zone that may all have forgotten something, if any zone has two."""
     zones = latest(*(disk.zones for disk in disks.values()))  # an old disk has an old node file
-    doubted = [name for name, disk in disks.items() if not (disk.has_voted and disk.remembers)]
-    by_zone = ([name for name in zones.nodes_in(zone) if name in doubted] for zone in zones.names)
-    return next((members for members in by_zone if len(members) > 1), [])
+    doubted = [name for name, disk in disks.items() if not disk.has_forgotten_nothing]
+    return zones.first_together(doubted)

@@ -196,6 +196,10 @@ class Archive:
     def note_stored(self, position: int) -> None:
         self.once_stored = max(self.once_stored, position)
 
+    def note_end(self) -> None:
+        """The ledger has taken an entry here, so whatever was stored beyond is of another log."""
+        self.once_stored = min(self.once_stored, self.state.position)
+
     def _index(self, fact: Fact) -> None:
         if isinstance(fact, Closed):
             self._recent["rounds", fact.round.version] = encode(fact)

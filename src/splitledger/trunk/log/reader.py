@@ -415,6 +415,7 @@ class LogReader:
                 while not await self.propose(Upgraded(WIRE)):
                     pass
         self._caught_up = True
+        self._archive.note_end()
         await race(self._keep_zones_current(), self._keep_hearing())
 
     async def _keep_hearing(self) -> None:

@@ -10,7 +10,7 @@ import asyncio
 import contextlib
 import functools
 from asyncio import FIRST_COMPLETED
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -122,7 +122,13 @@ class Replicas:
         servers = peers.best_first([peers.name, *likely, *peers.ring(0)])
         if peers.is_slow(peers.name):  # which its link may be the cause of
             servers.sort(key=lambda server: server != peers.name)
-        unasked = (each for each in servers if peers.is_live(each) or each in peers.detours)
+
+        def to_ask() -> Iterator[str]:
+            yield from (each for each in servers if peers.is_live(each) or each in peers.detours)
+            # A spare has been a holder if the job was ever closed, though no log names it.
+            yield from (each for each in peers.others() if each not in servers)
+
+        unasked = to_ask()
         reads: set[asyncio.Task[Buffer | None]] = set()
         try:
             while (server := next(unasked, None)) or reads:
