@@ -31,6 +31,10 @@ class ExpiredError(BadInputError):
     """The node's certificate has expired, or its clock is wrong, which may mend itself."""
 
 
+class NoReleaseError(BadInputError):
+    """The release that a kit has switched to does not start, which may mend itself."""
+
+
 class AgainstPolicyError(BadInputError):
     """A job breaks a hospital's terms. No other error is a reason to decline the job."""
 

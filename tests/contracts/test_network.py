@@ -5,6 +5,7 @@ import contextlib
 import socket
 import struct
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -22,13 +23,14 @@ from splitledger.protocol.messages import (
     OtherRelease,
     Redirect,
 )
-from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network
+from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network, OtherReleaseError
 from splitledger.system.concurrency import now_s
-from splitledger.transport.channel import MAX_MESSAGE_BYTES
+from splitledger.transport.channel import MAX_MESSAGE_BYTES, TlsChannel
 from splitledger.transport.limits import MOST_TOLD, ConnectionLimits
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.routes import accept
 from tests.contracts.benches import CLIENT, SERVER, Bench, RealBench, on_both, on_real
+from tests.operating.next_release import NEXT
 
 BULK = bytes(range(256)) * 20_000
 
@@ -369,3 +371,26 @@ def test_a_listener_that_is_cancelled_as_a_caller_comes_prints_nothing() -> None
         return complaints
 
     assert asyncio.run(cancel_as_it_is_called()) == []
+
+
+@on_real
+async def test_a_caller_on_an_earlier_wire_hears_of_revocations(bench: RealBench) -> None:
+    send = TlsChannel.send
+
+    async def as_a_later_release(channel, message, *payload) -> None:
+        is_named = isinstance(message, OtherRelease)
+        await send(channel, OtherRelease(str(NEXT)) if is_named else message, *payload)
+
+    async with bench.served_by(echo):
+        late = bench.authorities.issue("ledger-3", bench.folder / "late")
+        bench.authorities.issue("trunk-2", bench.folder / "stolen")
+        bench.authorities.revoke("trunk-2", stolen := bench.authorities.issued("trunk-2"))
+        await bench.server.trust.revocations.take(bench.authorities.revoked())
+        with mock.patch("splitledger.transport.network.label_of", return_value="an earlier wire"):
+            network = TlsNetwork(late, {SERVER: bench.address})
+        assert not network.trust.revocations.include(stolen[0])
+        later = mock.patch.object(TlsChannel, "send", as_a_later_release)
+        with later, contextlib.closing(network), pytest.raises(OtherReleaseError):
+            async with network.dial(SERVER):
+                pass
+        assert network.trust.revocations.include(stolen[0])

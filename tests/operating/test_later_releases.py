@@ -5,9 +5,12 @@ import shutil
 import sys
 from collections.abc import Iterator
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
+from splitledger.config.scans import Scans
+from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import Credentials
 from splitledger.identity.revocations import Revocations
@@ -188,3 +191,42 @@ def test_a_program_that_has_broken_since_its_rehearsal_leaves_the_node_as_it_is(
     order = Revocations(Credentials(enrolment_of(kits, SITE)), lambda: None).switch
     asyncio.run(Machine(SITE, Path()).switch(program, NEXT, order))
     assert not notes_in(kits)
+
+
+def test_a_program_is_on_the_disk_before_it_is_called_ready(kits: Kits) -> None:
+    program = install("sound", NEXT, f"echo {rehearsal.pytorch_for('ledger')}")
+    machine = Machine(MEMBER, kits.kit(MEMBER) / "config" / f"{MEMBER}.toml")
+    with mock.patch.object(programs, "make_durable", wraps=programs.make_durable) as syncing:
+        assert asyncio.run(machine.rehearse(program)) == (NEXT, "")
+    syncing.assert_called_once_with(program)
+
+
+def test_a_service_manager_starts_a_node_again_whose_release_has_not_answered(kits, monkeypatch):
+    monkeypatch.setenv("SPLITLEDGER_GIVE_UP_STATUS", "78")
+    programs.note_switch(enrolment_of(kits, MEMBER), NEXT)
+    (install("killed", NEXT) / "bin" / "python").write_text("#!/bin/sh\nkill -9 $$")
+    splitledger("serve", kits.kit(MEMBER), status=2)
+
+
+def test_a_console_follows_an_order(kits: Kits) -> None:
+    install("sound", NEXT, f'[ "$4" = console ] && exit 42; echo {rehearsal.pytorch_for("trunk")}')
+    order = Authorities(kits.root / "authorities").order_switch(NEXT)
+    Credentials(kits.root / "credentials" / "operator").switch_order.write_bytes(order)
+    splitledger("console", kits.root, "--listen", f"{kits.hosts[MEMBER]}:7480", status=42)
+
+
+@pytest.mark.parametrize("place", ["", "def __getitem__(self, at): "])
+def test_a_rehearsal_finds_that_a_dataset_lacks_a_package(tmp_path: Path, place: str) -> None:
+    module = f"lacking_{len(place)}"
+    lines = "class Studies:", "def __init__(self, _): pass", "def __len__(self): return 1"
+    (tmp_path / f"{module}.py").write_text("\n    ".join([*lines, f"{place}import no_such_reader"]))
+    with pytest.raises(BadInputError, match="no_such_reader"):
+        rehearsal._try_the_reader(Scans(dataset=f"{module}:Studies", path=str(tmp_path)), SITE)
+
+
+def test_a_rehearsal_finds_that_a_folder_needs_an_extra(tmp_path: Path, monkeypatch) -> None:
+    monkeypatch.setattr(rehearsal, "find_spec", lambda _: None)
+    rehearsal._try_the_reader(scans := Scans(folder=str(tmp_path)), SITE)
+    (tmp_path / "chest.nii.gz").touch()
+    with pytest.raises(BadInputError, match=r"splitledger\[nifti\]"):
+        rehearsal._try_the_reader(scans, SITE)

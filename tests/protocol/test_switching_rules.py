@@ -3,6 +3,7 @@
 import pytest
 
 from splitledger.config.job import MEMBERS
+from splitledger.config.zones import Zones
 from splitledger.errors import PendingError
 from splitledger.protocol.entries import TRUNK, Mark, Part
 from splitledger.protocol.machines import Machines
@@ -10,7 +11,7 @@ from splitledger.protocol.messages import Sighting
 from splitledger.protocol.release import RELEASE, RUNNING, Release, release_in
 from splitledger.protocol.sightings import Sightings
 from splitledger.protocol.state import State
-from splitledger.protocol.switching import choice, objection
+from splitledger.protocol.switching import choice, deaf_members, objection
 from splitledger.results.trunks import choose
 from tests.protocol.scripts import DIGEST, A, B, land
 
@@ -88,3 +89,19 @@ def test_a_hospital_may_name_a_snapshot_that_waits_only_for_others(state: State)
         chosen_by(A, None)
     with pytest.raises(PendingError, match=r"Let the run continue\.$"):
         chosen_by(B, 0)
+
+
+@pytest.mark.parametrize(("down", "is_refused"), [(0, False), (1, False), (2, True), (3, True)])
+def test_an_order_needs_every_member_while_two_that_run_share_a_zone(down, is_refused) -> None:
+    zones = Zones(named_s=1, of=dict(zip([*MEMBERS, T0, T1], "NNSWNS", strict=True)))
+    seen = dict.fromkeys([T0, T1, *MEMBERS], Sighting("", can_run=(OLD, NEW)))
+    assert not objection(NEW, [T0, T1], Machines(zones=zones), seen)
+    said = objection(NEW, [T0, T1], Machines(zones=zones), seen | {MEMBERS[down]: DOWN})
+    assert (f"Start {MEMBERS[down]}" in said) == bool(said) == is_refused
+
+
+def test_only_a_running_member_on_the_wire_of_0_5_or_earlier_cannot_hear_a_revocation() -> None:
+    old, newer = (Sighting(f"splitledger with wire {wire}", 0, False) for wire in (17, 18))
+    stopped = Sighting(old.release, 600, False)
+    seen = dict(zip(MEMBERS, [old, newer, stopped, Sighting(RELEASE)], strict=True))
+    assert deaf_members(seen | {A: old}) == [MEMBERS[0]]

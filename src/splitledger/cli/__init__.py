@@ -21,6 +21,7 @@ from splitledger.errors import (
     BadInputError,
     ExpiredError,
     FatalError,
+    NoReleaseError,
     PendingError,
     UnansweredError,
     UncheckedError,
@@ -65,7 +66,7 @@ def main() -> None:
                 _run_command()
         else:
             _run_command()
-    except ExpiredError as error:
+    except (ExpiredError, NoReleaseError) as error:
         _fail(2, str(error))
     except BadInputError as error:
         _give_up(2, str(error))

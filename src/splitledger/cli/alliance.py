@@ -237,8 +237,9 @@ def revoke(
 ) -> None:
     """For the operator: revoke a node's certificates and close its connections."""
     from splitledger.identity.certificates import utc_now
-    from splitledger.identity.credentials import Credentials
+    from splitledger.identity.credentials import CORE_ROLES, Credentials
     from splitledger.jobs import commands, leaving
+    from splitledger.jobs.switching.ordering import require_members_to_hear
     from splitledger.operations.operator import Operator
     from splitledger.operations.orders import is_at_rest
     from splitledger.protocol.machines import Machines
@@ -325,6 +326,8 @@ def revoke(
             f"certificate, and only {', '.join(unasked)} may know of that. Run this command again "
             "when all the servers answer, or when you have retired those that will never return."
         )
+    if role_of(node) in CORE_ROLES and not folder.is_on_one_machine:
+        asyncio.run(require_members_to_hear(commands.open_copy(root), node))
     print(f"Revoked {len(doomed)} certificate(s) of {node}.")
     if absent:
         print(

@@ -90,6 +90,8 @@ def console(
     from splitledger.console.web.watch import keep_watch
     from splitledger.identity.credentials import Credentials
     from splitledger.jobs.renewing import keep_signing
+    from splitledger.jobs.switching.machine import Machine
+    from splitledger.jobs.switching.switcher import keep_up_with
 
     folder = RunFolder(root)
     config = folder.node(OPERATOR)
@@ -98,8 +100,12 @@ def console(
         asyncio.run(write_page(folder, html))
         print(f"Wrote {html}.")
         return
-    Credentials(Path(config.credentials)).require_valid(config.name)
+    credentials = Credentials(Path(config.credentials))
+    credentials.require_valid(config.name)
     following = Following(folder)
     with contextlib.suppress(KeyboardInterrupt):
-        watching = following.run(), keep_watch(following), keep_signing(folder)
+        watching = [following.run(), keep_watch(following), keep_signing(folder)]
+        if not folder.is_on_one_machine:
+            machine = Machine(OPERATOR, folder.node_file(OPERATOR))
+            watching.append(keep_up_with(machine, credentials))
         asyncio.run(race(serve(following, listen, tls), *watching))

@@ -77,7 +77,8 @@ class Failure(Tagged, frozen=True):
 class OtherRelease(Tagged, frozen=True):
     """+ A server's only answer to a caller of another release. No release may change its form.
 
-    Its payload is the operator's order to switch, if there is one: see `switching.py`.
+    Its payload is the operator's order to switch, if there is one: see `switching.py`. A second
+    follows, with the core authority's revocation list. Release 0.5.0 neither sends nor reads that.
     """
 
     own: Annotated[str, msgspec.Meta(pattern=r"^[ -~]{1,255}\Z")]

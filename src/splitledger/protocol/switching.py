@@ -22,6 +22,7 @@ from splitledger.protocol.release import Release
 Readiness = Literal["ready", "unready", "left behind", "unheard"]
 
 _MISSED_CALLS = 6  # after which a node is taken to be down
+_HEARS_LATER_WIRES = 18  # the first wire that takes revocations from a server of another
 
 
 def serves(program: Release, order: Release) -> bool:
@@ -65,7 +66,25 @@ def objection(
     ready = {name for name, its in core.items() if its == "ready"}
     has_most = all(2 * len(ready & {*kind}) > len(kind) for kind in (servers, MEMBERS))
     may_start = machines.are_few({*servers} - ready, among=servers)
-    if has_most and may_start and machines.survive_a_loss(ready & {*servers}, among=servers):
-        return ""
-    absent = ", ".join(name for name in core if name not in ready)
-    return f"too few trunk servers and ledger members would be left to train. Start {absent}"
+    if not (has_most and may_start and machines.survive_a_loss(ready & {*servers}, among=servers)):
+        absent = ", ".join(name for name in core if name not in ready)
+        return f"too few trunk servers and ledger members would be left to train. Start {absent}"
+    # A switch restarts the members, and so brings `ledger/member/rules.py` into play.
+    if (away := {*MEMBERS} - ready) and (pair := machines.zones.first_together(ready & {*MEMBERS})):
+        return (
+            f"{' and '.join(pair)} share a zone, so the ledger needs all its members to start "
+            f"again. Start {min(away)}, on a new machine if necessary"
+        )
+    return ""
+
+
+def deaf_members(seen: Mapping[str, Sighting]) -> list[str]:
+    """Returns the members that run a wire so early that the servers cannot tell them anything."""
+
+    def is_deaf(its: Sighting) -> bool:
+        wire = its.release.rpartition(" ")[2]
+        is_up = its.age_s <= _MISSED_CALLS * CORE_REVOCATIONS_EVERY_S
+        hears = its.shares_wire or (wire.isdecimal() and int(wire) >= _HEARS_LATER_WIRES)
+        return is_up and not hears
+
+    return [name for name in MEMBERS if name in seen and is_deaf(seen[name])]

@@ -62,13 +62,13 @@ from splitledger.protocol.ports import (
     LinkError,
     OtherReleaseError,
 )
-from splitledger.protocol.release import NUMBERS, RELEASE, job_in, label_of
+from splitledger.protocol.release import NUMBERS, RELEASE, RUNNING, job_in, label_of, release_in
 from splitledger.protocol.sightings import Sightings
 from splitledger.system.concurrency import every, first_cause, now_s
 from splitledger.transport import session
 from splitledger.transport.allowance import Allowance
 from splitledger.transport.bypass import Bypass
-from splitledger.transport.channel import TlsChannel
+from splitledger.transport.channel import MAX_MESSAGE_BYTES, TlsChannel
 from splitledger.transport.crowding import Crowding, close_idle
 from splitledger.transport.incoming import Incoming
 from splitledger.transport.limits import CORE_ANSWER_BYTES, ConnectionLimits
@@ -338,14 +338,25 @@ class TlsNetwork:
             case OtherJob(is_removed=True):
                 raise OtherJobError(f"{peer} has deleted this job, as the operator has removed it")
             case OtherRelease(own=theirs) if theirs != RELEASE:
-                if 0 < channel.unread_bytes <= MOST_ORDER_BYTES:
-                    order, revocations = await channel.receive_payload(), self.trust.revocations
-                    await revocations.take(replace(revocations.lists, switch=bytes(order)))
+                with contextlib.suppress(LinkError):  # it hears the same at its next call
+                    await self._hear_other_release(channel, theirs)
                 raise OtherReleaseError(_other_release(peer, theirs), theirs)
         raise OtherJobError(
             f"{peer} accepts no message for this job, as it is starting or runs another job. See "
             "`splitledger jobs DIR`"
         )
+
+    async def _hear_other_release(self, channel: TlsChannel, theirs: str) -> None:
+        """Takes the order to switch and the revocations, as a member that is late still votes."""
+        revocations = self.trust.revocations
+        if 0 < channel.unread_bytes <= MOST_ORDER_BYTES:
+            order = bytes(await channel.receive_payload())
+            await revocations.take(replace(revocations.lists, switch=order))
+        if (release := release_in(theirs)) and release.wire > RUNNING.wire:
+            await channel.receive(OtherRelease)
+            if channel.unread_bytes <= MAX_MESSAGE_BYTES:
+                core = bytes(await channel.receive_payload())
+                await revocations.take(replace(revocations.lists, core=core))
 
     async def serve(self, handler: Handler) -> None:
         self._answering = Tls(self._credentials, is_server=True, label=self._label)
@@ -417,7 +428,10 @@ class TlsNetwork:
                     # Its handshake has not failed, so others at its address must not pay for it.
                     self.sightings.note_other_wire(channel.peer, theirs, now_s())
                     self._limits.tell(address, _other_release(channel.peer, theirs))
-                    await channel.send(OtherRelease(RELEASE), self.trust.revocations.switch.content)
+                    revocations = self.trust.revocations
+                    await channel.send(OtherRelease(RELEASE), revocations.switch.content)
+                    with contextlib.suppress(LinkError):  # as it need not wait for this
+                        await channel.send(OtherRelease(RELEASE), revocations.core.content)
                 else:
                     await channel.send(self._other_job(channel.peer, job))
         except LinkError as error:

@@ -78,6 +78,7 @@ class Machine:
             return Verdict(None, ending.error or "it does not say which release it is")
         if release <= RUNNING:
             return Verdict(release)
+        await asyncio.to_thread(programs.make_durable, program)
         tried = {job: await _with_both(command, job) for job in self._open_jobs()}
         if tried and all(new == own and not own.error for new, own in tried.values()):
             return Verdict(release)  # as a job's rehearsal includes that of the kit

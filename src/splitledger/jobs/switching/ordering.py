@@ -25,7 +25,7 @@ from splitledger.protocol.messages import AskRevoked, Revoked, Sighting
 from splitledger.protocol.ports import LinkError, OtherReleaseError
 from splitledger.protocol.release import QUEUE, RUNNING, Release, release_in
 from splitledger.protocol.sightings import latest
-from splitledger.protocol.switching import choice, objection
+from splitledger.protocol.switching import choice, deaf_members, objection
 from splitledger.system.concurrency import every, now_s
 
 
@@ -123,6 +123,19 @@ class Ordering(contextlib.ExitStack):
             return release_in(error.release)
         except LinkError:
             return None
+
+
+async def require_members_to_hear(copy: QueueReplica, revoked: str) -> None:
+    """Raises if a member that is late for an upgrade would let the revoked node write on."""
+    with contextlib.closing(Operator(copy.config, QUEUE)) as operator:
+        operator.network.learn(copy.servers)
+        statuses = await operator.survey(but=revoked)
+    seen = latest(status.releases for status in statuses.values() if status)
+    if deaf := ", ".join(name for name in deaf_members(seen) if name != revoked):
+        raise FatalError(
+            f"The servers have the revocation, but {revoked} is not shut out yet, as {deaf} runs "
+            "an earlier release, and cannot hear of it. Upgrade or stop that member."
+        )
 
 
 async def hand_out(

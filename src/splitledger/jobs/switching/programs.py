@@ -11,6 +11,7 @@ have added keys.
 """
 
 import contextlib
+import ctypes
 import os
 import subprocess
 import sys
@@ -20,7 +21,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from splitledger.config.folder import enrolment_of
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, NoReleaseError
 from splitledger.protocol.release import RELEASE, RUNNING, Release, release_in
 from splitledger.protocol.switching import choice
 from splitledger.storage.files import files_in, write_durably
@@ -64,6 +65,16 @@ def release_of(program: Path) -> Release | None:
     return None
 
 
+def make_durable(program: Path) -> None:
+    """Syncs the program's file system. pip syncs nothing, and a switch cannot be taken back."""
+    descriptor = os.open(program, os.O_RDONLY)
+    try:
+        if ctypes.CDLL(None, use_errno=True).syncfs(descriptor):
+            raise OSError(number := ctypes.get_errno(), os.strerror(number), str(program))
+    finally:
+        os.close(descriptor)
+
+
 def note_switch(enrolment: Path, release: Release) -> None:
     write_durably(enrolment / _NOTE, f"{release}\n".encode(), is_shared=True)
 
@@ -74,7 +85,7 @@ def become(program: Path) -> NoReturn:
     try:
         os.execve(command[0], command, _ENVIRONMENT)
     except OSError as error:
-        raise BadInputError(f"{command[0]} cannot be run: {error}. Install it again.") from None
+        raise NoReleaseError(f"{command[0]} cannot be run: {error}. Install it again.") from None
 
 
 def leave_to_a_later_release(arguments: Sequence[str]) -> None:
@@ -84,13 +95,14 @@ def leave_to_a_later_release(arguments: Sequence[str]) -> None:
         return
     programs = {release: each for each in installed() if (release := release_of(each))}
     if not (chosen := choice(noted, RUNNING, programs)):
-        raise BadInputError(
+        raise NoReleaseError(
             f"{enrolment / _NOTE} says that this kit has been switched to {noted}, so {RELEASE} "
             f"may no longer use it. No such release starts in {releases_folder()}. Install it "
             "there, or run this command with that release or a later one."
         )
     if chosen > noted:  # or the kit would go back if the earlier one were installed again
         with contextlib.suppress(OSError):
+            make_durable(programs[chosen])
             note_switch(enrolment, chosen)
     become(programs[chosen])
 

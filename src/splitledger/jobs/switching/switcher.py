@@ -19,6 +19,8 @@ from splitledger.config.timing import (
     REHEARSE_EVERY_S,
 )
 from splitledger.errors import BadInputError, is_passing
+from splitledger.identity.certificates import Certificate
+from splitledger.identity.credentials import Credentials
 from splitledger.identity.switch_order import SwitchOrder
 from splitledger.jobs.switching.machine import Machine, Verdict, ready_in
 from splitledger.jobs.switching.programs import releases_folder
@@ -112,3 +114,15 @@ async def keep_ready(machine: Machine, trust: Trust) -> None:
     switcher = Switcher(machine, trust.revocations.switch)
     trust.can_run = switcher.can_run
     await switcher.run()
+
+
+async def keep_up_with(machine: Machine, credentials: Credentials) -> None:
+    """Switches a console, which finds the order among the credentials that its calls keep."""
+    order = SwitchOrder(Certificate.read(credentials.core_authority), credentials.switch_order)
+
+    async def keep_reading() -> None:
+        while True:
+            await asyncio.sleep(LOOK_S)
+            order.read_again()
+
+    await race(Switcher(machine, order).run(), keep_reading())
