@@ -86,10 +86,9 @@ def find_etcd() -> Path:
 
 async def require_to_fit(program: Path, others: Iterable[Gateway]) -> None:
     """Raises if the others' cluster has settled on a later line, which this etcd can never join."""
-    said = await asyncio.to_thread(
-        subprocess.run, [program, "--version"], capture_output=True, text=True
-    )
-    if not (found := re.search(r"etcd Version: (\d+)\.(\d+)", said.stdout)):
+    command = [str(program), "--version"]
+    said = await asyncio.to_thread(lambda: subprocess.run(command, capture_output=True))
+    if not (found := re.search(rb"etcd Version: (\d+)\.(\d+)", said.stdout)):
         return
     own = tuple(map(int, found.groups()))
     for other in others:
