@@ -113,7 +113,7 @@ def test_a_baseline_is_never_scored_on_what_trained_it_nor_replaced(job: Path) -
     text = (table := Path("hospital-0/labels.csv")).read_text()
     table.write_text(text.replace("MRN90,train", "MRN90,test"))
     in_process("baseline", job, "--alone", "hospital-0", "--dir", "second")
-    with pytest.raises(BadInputError, match="trained on"):
+    with pytest.raises(BadInputError, match="no longer those that"):
         in_process("compare", "second", "first", "--split", "test")
     table.write_text(text)
     shutil.copytree("hospital-0", "other/hospital-0")

@@ -33,6 +33,7 @@ from splitledger.learning.trunk import Trunk
 from splitledger.protocol.models import NonFiniteError, RoundFacts
 
 THREADS = 4  # more only queue for the interpreter's lock, and are slower
+_MOST_ROUND_STEPS = 32
 
 
 class Inherited(NamedTuple):
@@ -84,11 +85,12 @@ def train_baseline(
         ended = train(central, pooled, trunk, threads)
         wanted = (each for each in ended if job.training.keeps_best or each[0] == job.epochs)
         try:
-            return best_epoch((scored(*each) for each in wanted), job.training.patience)
+            best = best_epoch((scored(*each) for each in wanted), job.training.patience)
         except NonFiniteError as error:
             raise FatalError(
                 f"The baseline has diverged: {error}. Lower the job's learning rates."
             ) from None
+    return best._replace(trunk=trunk.whole(best.trunk))
 
 
 def unapplied(job: Job, alone: str | None) -> list[str]:
@@ -102,6 +104,11 @@ def unapplied(job: Job, alone: str | None) -> list[str]:
         said.append("`network.cut` is not applied: nothing is sent, so nothing is rounded.")
     if job.numerics.trunk == "bfloat16":
         said.append("`numerics.trunk` is not applied: it chooses the kernels of trunk servers.")
+    if (_own_round_steps(job) or 1) > 1:
+        said.append(
+            "`training.round_steps` is only an upper limit: it counts the steps of all hospitals, "
+            "and a baseline's rounds update the bottom and the head too."
+        )
     return said + unapplied_privacy(job.privacy, unsplit.privacy)
 
 
@@ -124,10 +131,8 @@ def mock_secret(job: Job, name: str) -> bytes:
 def central_job(job: Job, studies: int) -> Job:
     """Like `job` at one site, without the keys about machines."""
     steps, training = job.epochs * math.ceil(studies / job.batch_size), job.training
-    round_steps = training.round_steps
-    if round_steps in (None, job.chosen.round_steps):
-        # With no ledger to wait for, a short job does best with rounds smaller than the cluster's.
-        round_steps = max(1, min(32, steps // 1500))
+    # With no ledger to wait for, a short job does best with rounds smaller than the cluster's.
+    round_steps = max(1, min(_own_round_steps(job) or _MOST_ROUND_STEPS, steps // 1500))
     return Job(
         studies=(studies,),
         seed=job.seed,
@@ -139,6 +144,12 @@ def central_job(job: Job, studies: int) -> Job:
         training=replace(training, round_steps=round_steps, staleness_steps=None),
         versions=job.versions,
     )
+
+
+def _own_round_steps(job: Job) -> int | None:
+    """Returns the number that the user has set, and not one that `run` has chosen."""
+    given = job.training.round_steps
+    return None if given == job.chosen.round_steps else given
 
 
 def unsplit_job(job: Job, alone: str | None) -> Job:

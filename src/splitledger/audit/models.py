@@ -77,12 +77,19 @@ def open_as_trained(
     state: Path,
     scored: Split | None = None,
 ) -> H:
-    """Opens a hospital whose held-out studies are to be used, so none may have been trained on.
+    """Opens a hospital whose held-out studies are to be used, so none may have been trained on."""
+    trained = trained_in(state) if job.data.findings else None
+    if job.data.findings and not (trained or credentials.studies.exists()):
+        raise BadInputError(
+            f"{credentials.studies} is missing, and {name}'s checkpoint is missing or cannot be "
+            "read. One of them must say which studies were trained on. Restore that file from a "
+            "backup."
+        )
+    return open_hospital(kind, job, name, credentials, trained, scored)
 
-    Its fingerprint may be lost, or be from a backup. So its checkpoint is asked as well.
-    """
-    if not job.data.findings:
-        return open_hospital(kind, job, name, credentials, scored=scored)
+
+def trained_in(state: Path) -> "Trained | None":
+    """Asks a hospital's checkpoint what it has read, as its fingerprint may be lost or old."""
     from splitledger.data.fingerprint import Trained  # which needs the hospital's extra
 
     try:
@@ -92,16 +99,9 @@ def open_as_trained(
             f"{state}: the checkpoint cannot be read ({error}). It must confirm which studies were "
             "trained on. Check the disk and this user's permissions, and try again."
         ) from None
-    trained = None
     if isinstance(kept, HospitalState) and kept.fingerprint:
-        trained = Trained(kept.fingerprint, kept.batches, kept.trained)
-    if not (trained or credentials.studies.exists()):
-        raise BadInputError(
-            f"{credentials.studies} is missing, and {name}'s checkpoint is missing or cannot be "
-            "read. One of them must say which studies were trained on. Restore that file from a "
-            "backup."
-        )
-    return open_hospital(kind, job, name, credentials, trained, scored)
+        return Trained(kept.fingerprint, kept.batches, kept.trained)
+    return None
 
 
 def train_step(

@@ -146,6 +146,14 @@ class Fingerprint:
         order = [] if self._order is None else self._order.tolist()
         return msgspec.structs.replace(listed, order=order)
 
+    def as_files(self) -> dict[str, bytes]:
+        """Returns what holds another folder to these studies, by name. It names no study."""
+        return {
+            self._path.name: msgspec.msgpack.encode([e._replace(name="") for e in self._now]),
+            manifest.NAME: manifest.encoded(self.manifest()),
+            drops.REPLACED: manifest.encoded(drops.Replaced(self.own.dropped_places)),
+        }
+
     def fix_the_list(self) -> None:
         """Is called before the hospital first asks to join, and whenever it has joined."""
         path = self._path.with_name(manifest.NAME)
@@ -215,6 +223,20 @@ class Fingerprint:
         if digest != self.digest:
             self.require_unread(saved)
         self._is_followed, self._may_recompute = True, may_recompute
+
+    def require_no_change(self, hospital: str, trained: Trained | None) -> None:
+        """`trained` is from the checkpoint, which knows better than a lost or an old file."""
+        if trained:
+            self.require_as_finished(trained.digest)
+        if self.changes:
+            heading = (
+                f"these studies have changed since {hospital} last started. Put them back as they "
+                "were, or start the hospital, which will accept the changed studies that no saved "
+                "step has read."
+            )
+            raise BadInputError(self.listed(heading, self.changes))
+        if trained and trained.digest != self.digest:
+            self.require_as_trained(trained.saved, trained.stamps)
 
     def require_as_finished(self, digest: bytes) -> None:
         """Once the fingerprint is lost, only a finished job's checkpoint says what trained it."""
@@ -322,7 +344,9 @@ class Fingerprint:
         if count and count != len(self._now):
             then, now = ({place.name for place in places} for places in (self._kept, self._now))
             lines = [f"{name}: has been removed" for name in sorted(then - now) if name]
-            lines += [f"{name}: has been added" for name in sorted(now - then) if then and name]
+            lines += [
+                f"{name}: has been added" for name in sorted(now - then) if any(then) and name
+            ]
             heading = f"{recount_problem(len(self._now), count)} {_OPTING_OUT}"
             raise BadInputError("\n  ".join([f"{self.own.origin}: {heading}", *lines]))
 
@@ -379,7 +403,7 @@ def _read(path: Path) -> list[_Place]:
 def _change(then: _Place, now: _Place, cells: str) -> str | None:
     if (then.picture, then.labels) == (now.picture, now.labels):
         return None
-    if then.name != now.name:
+    if then.name not in ("", now.name):
         return f"{now.name}: has taken the place of {then.name}"
     return (
         f"{now.name}: has {'another picture' if then.picture != now.picture else f'other {cells}'}"

@@ -110,8 +110,11 @@ def inherited_sides(job: Job) -> dict[str, Sides]:
 
 
 def pictures_in(records: Iterable[Sides]) -> Sides:
-    marks = (mark for each in records for mark in each.trained)
-    return Sides(frozenset(mark for mark in marks if mark[0] in ("pixels", "file")))
+    """Returns the pictures that have trained or validated, without anybody's IDs and names."""
+    every = sides.joined(records)
+    both = every.trained, every.held_out
+    trained, judged = (frozenset(m for m in side if m[0] in ("pixels", "file")) for side in both)
+    return Sides(trained, judged)
 
 
 def sides_of(job: Job, name: str, own: "OwnStudies | None", credentials: Path) -> Sides:
@@ -123,15 +126,25 @@ def sides_of(job: Job, name: str, own: "OwnStudies | None", credentials: Path) -
 
 @few_full_collections()
 def open_held(
-    job: Job, name: str, secret: bytes, kept: Path, may_rebuild: bool = False
+    job: Job,
+    name: str,
+    secret: bytes,
+    kept: Path,
+    may_rebuild: bool = False,
+    dropping: Path | None = None,
 ) -> tuple[Studies, "Fingerprint | None"]:
     """A hospital's own studies come with the fingerprint in `kept`, and are held to it.
 
     If it `may_rebuild`, the studies whose drop is pending can be read, as long as all are there.
+    The credentials in `dropping` list the dropped patients, if `kept` lies with a baseline.
     """
     past = past_of(job, kept.parent)._replace(secret=secret)
     if not job.data.findings:
         return open_studies(job, name, past), None
+    if dropping:
+        listed, replaced = past.fixed.manifest, past.fixed.replaced
+        fixed = drops.known_in(dropping)._replace(manifest=listed, replaced=replaced)
+        past = past._replace(fixed=fixed)
     try:
         fingerprint = _held(job, name, past, kept, may_rebuild)
         if fingerprint.changes:
@@ -148,15 +161,18 @@ def open_held(
 
 
 def _held(job: Job, name: str, past: Past, kept: Path, may_rebuild: bool = False) -> "Fingerprint":
-    from splitledger.data.fingerprint import Fingerprint
-    from splitledger.learning.orders import SampleOrder
-
     if may_rebuild and drops.pending_in(past.fixed):
         with _unless_unusable():
             whole = past._replace(fixed=past.fixed._replace(keeps_pending=True))
             if (found := _held(job, name, whole, kept)).pending.isdisjoint(found.changes):
                 return found
-    own = open_own(job, name, past, is_watched=True)
+    return fingerprint_of(job, name, past, kept, open_own(job, name, past, is_watched=True))
+
+
+def fingerprint_of(job: Job, name: str, past: Past, kept: Path, own: "OwnStudies") -> "Fingerprint":
+    from splitledger.data.fingerprint import Fingerprint
+    from splitledger.learning.orders import SampleOrder
+
     shuffling = functools.partial(SampleOrder, counted(job, name, own.studies()), name, past.secret)
     return Fingerprint(kept, own, past.secret, shuffling, past.fixed)
 
@@ -213,16 +229,15 @@ def open_unchanged(
     split that is to be `scored` takes the place of the held-out studies.
     """
     studies, fingerprint = open_held(as_trained(job, kept.parent), name, secret, kept)
-    if fingerprint and trained:
-        fingerprint.require_as_finished(trained.digest)
-    if fingerprint and fingerprint.changes:
-        heading = (
-            f"these studies have changed since {name} last started. Put them back as they were, or "
-            "start the hospital, which will accept the changed studies that no saved step has read."
-        )
-        raise BadInputError(fingerprint.listed(heading, fingerprint.changes))
-    if fingerprint and trained and trained.digest != fingerprint.digest:
-        fingerprint.require_as_trained(trained.saved, trained.stamps)
+    if fingerprint:
+        fingerprint.require_no_change(name, trained)
+    return to_be_scored(job, name, studies, fingerprint, scored)
+
+
+def to_be_scored(
+    job: Job, name: str, studies: Studies, fingerprint: "Fingerprint | None", scored: Split | None
+) -> Studies:
+    """Given what `open_held` has returned, returns the studies that hold this split out."""
     if scored == "test":
         if not fingerprint:
             return open_test_of(job, name)

@@ -4,6 +4,7 @@
 what the hospital should know about any other.
 """
 
+import logging
 from collections.abc import Iterator
 
 from msgspec.structs import replace
@@ -16,6 +17,8 @@ from splitledger.data.sources import Listing
 from splitledger.data.split import Fold, Relations
 from splitledger.data.study import Study
 from splitledger.errors import BadInputError
+
+log = logging.getLogger(__name__)
 
 _OVERRULE = "If headers or paths do not tell patients apart, add a column `patient` to the labels."
 _MOST_PROBLEMS_LISTED = 100
@@ -66,11 +69,29 @@ class OwnSplits:
             self._parted += self._check_marks(listing).parted_spellings()
         self._check_sides("test" in marks)
 
+    def unjudged_test(self) -> list[Study]:
+        """Returns the drawn test studies, but for those that validated the starting weights."""
+        judged = {*self.relations.seen(self.drawn_test, self._past.inherited.of_validation())}
+        if judged:
+            words = (
+                f"{self._origin}: {len(judged):,} of {self._hospital}'s test studies, such as "
+                f"{min(judged)}, have patients or pictures that the starting weights were "
+                "validated on, so they cannot test this job."
+            )
+            if len(judged) == len(self.drawn_test):
+                raise BadInputError(f"{words} Give the earlier job the same `scans.test_share`.")
+            log.warning("Warning: %s They are left out.", words)
+        return [study for study in self.drawn_test if study.name not in judged]
+
     def marked_test(self, listing: Listing) -> tuple[list[Study], Relations]:
         """Returns the test studies of a listing that has read them, and how they are related."""
         marked, own = self._check_marks(listing), self._past.own
         test = [study for study in listing.studies if study.split == "test"]
-        for record, use in (own, "was trained on"), (own.of_validation(), "was validated on"):
+        for record, use in (
+            (own, "was trained on"),
+            (own.of_validation(), "was validated on"),
+            (self._past.inherited.of_validation(), "or its starting weights were validated on"),
+        ):
             if seen := marked.relations.seen(test, record):
                 raise BadInputError(
                     f"{self._origin}: {len(seen):,} test studies, such as {seen[0]}, have patients "

@@ -240,7 +240,7 @@ class OwnStudies:
                 "An earlier release began this job. It had no test split, and has scored any rows "
                 "marked `test` with the other held-out studies. Leave `--split` out."
             )
-        if not (test := self.splits.drawn_test or self._marked_for_the_test()):
+        if not (test := self.splits.unjudged_test() or self._marked_for_the_test()):
             raise BadInputError(
                 f"{self.origin}: {self._hospital} has no test study. Add new patients' studies and "
                 "mark them `test` in the column that `scans.split` names, or as a third `Dataset`. "
@@ -268,6 +268,7 @@ class OwnStudies:
             is_by_place=any(each.is_by_place for each in self.training),
             order=self.order(),
             repeated=self._repeated,
+            trained_on=self._labelled_files,
             held_out_marks=functools.partial(self._marks, self.held_out),
         )
 
@@ -306,7 +307,9 @@ class OwnStudies:
     def identify(self, studies: list[Study]) -> list[Identity]:
         return identities_of(studies, self._relations, self.known)
 
-    def sides(self) -> Sides:
+    def digest_of(self, studies: list[Study]) -> bytes:
+        """Stands for these studies' pictures, labels and variables, in any order."""
+
         def content(study: Study) -> bytes:
             first = self.known[study.name].digest + study.labels.tobytes()
             if self._wanted.arithmetic < 3:  # whose records have digests of only this much
@@ -314,7 +317,18 @@ class OwnStudies:
             further = b"".join(self.known[view.name].digest for view in study.further)
             return first + further + np.array(study.variables, np.float32).tobytes()
 
-        scored = digest(b"".join(sorted(map(content, self.held_out))))
+        return digest(b"".join(sorted(map(content, studies))))
+
+    def _labelled_files(self) -> frozenset[bytes]:
+        def content(study: Study) -> bytes:
+            scan = self.known[study.name]
+            return (scan.file or scan.pixels) + study.labels.tobytes()
+
+        left = (e for e in self.splits.training if not self.selection.is_dropped(e, self.known))
+        return frozenset(map(content, left))
+
+    def sides(self) -> Sides:
+        scored = self.digest_of(self.held_out)
         window = (self.window or ()) if self._scans.folder else None
         now = self.splits.sides()
         # The weights have been trained on a dropped study, whatever becomes of that study.
@@ -504,7 +518,10 @@ def identities_of(
         in_header = study.read_patient if known[study.name].patient else str
         return study.patient or study.in_path or in_header()
 
-    return [Identity(each.name, patient(each), numbers[each.name]) for each in studies]
+    return [
+        Identity(each.name, patient(each), numbers[each.name], (*relations.content(each),))
+        for each in studies
+    ]
 
 
 def some_of(problems: list[str], scans: Scans) -> list[str]:

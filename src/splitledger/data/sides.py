@@ -70,8 +70,12 @@ class Sides(msgspec.Struct, frozen=True):
         return replace(self, trained=trained | {key}, held_out=held_out)
 
     def of_validation(self) -> "Sides":
-        """Returns a record whose `trained` are the studies that this one has scored itself on."""
-        return Sides(self.held_out)
+        """Returns a record whose `trained` are the studies that this one has scored itself on.
+
+        It has no names, since a name may have passed to a study that was never scored.
+        """
+        names = "name", _GUESSABLE["name"]
+        return Sides(frozenset(mark for mark in self.held_out if mark[0] not in names))
 
     def is_held_out(self, marks: Iterable[Mark]) -> bool | None:
         """Returns the side of the first of these marks that the record has, or None."""

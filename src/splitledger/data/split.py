@@ -63,7 +63,7 @@ class Relations:
         )
         self._marks = _telling(self._ids, arithmetic)
         for study in studies:
-            self._marks[study.name][:0] = self._content(study)
+            self._marks[study.name][:0] = self.content(study)
         drawn = {s.name: self._ids[s.name] for s in studies if s.is_held_out is None}
         self._alike = [*self._near_spellings()] if arithmetic >= 3 else []
         self._link((name, mark) for name, mark in self._alike if name in drawn)
@@ -153,20 +153,20 @@ class Relations:
         is_large = 2 * len(group) > len(self._studies) and group[0].is_held_out is None
         return is_large and len({*self._keys(group)}) > 1
 
-    def _content(self, study: Study) -> list[Mark]:
+    def content(self, study: Study) -> list[Mark]:
         """The pixels change with the window and the network's size, and the file with a header."""
         scan = self._known[study.name]
-        further = (mark for view in study.further for mark in self._content(view))
+        further = (mark for view in study.further for mark in self.content(view))
         return [("pixels", scan.pixels), *([("file", scan.file)] if scan.file else []), *further]
 
     def _own_marks(self, study: Study) -> Iterator[Mark]:
         """Yields what a record knows this very study by: its picture, or else its name."""
-        yield from self._content(study)
+        yield from self.content(study)
         yield self._keyed(Sides.name_mark(study.name))
 
     def _side_in(self, record: Sides, study: Study) -> Split | None:
         """Goes by its name only if no split has its picture, as an item's number may shift."""
-        for marks in self._content(study), [self._keyed(Sides.name_mark(study.name))]:
+        for marks in self.content(study), [self._keyed(Sides.name_mark(study.name))]:
             if (is_held_out := record.is_held_out(marks)) is not None:
                 return "val" if is_held_out else "train"
             if record.is_held_out(map(as_tested, marks)):

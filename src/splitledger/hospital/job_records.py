@@ -66,6 +66,11 @@ def has_begun_with(credentials: Credentials, weights: bytes | None) -> bool:
     return weights is not None and noted == digest(weights).hex().encode()
 
 
+def has_lost_its_start(credentials: Credentials) -> bool:
+    is_noted = read_line(credentials.folder / _START_DIGEST)
+    return bool(is_noted) and not has_begun_with(credentials, credentials.starting_weights())
+
+
 def matching(patterns: Sequence[str], names: Sequence[str]) -> list[str]:
     return [name for pattern in patterns for name in fnmatch.filter(names, pattern)]
 

@@ -92,6 +92,7 @@ class BottomAndHead:
         self._protection = Protection(job, self.task, studies, secret) if is_protected else None
         self.loss = self._protection.weighing(loss) if self._protection else loss
         self.findings, self.held_out_identities = studies.findings, studies.held_out_identities
+        self.trained_on = studies.trained_on
         self.cut, self.training_count = self._network.cut, job.studies_of(name)
         trunk = self._network.trunk
         self.trunk_gradient_bytes = sum(trunk.initial[name].nbytes for name in trunk.trained)

@@ -26,6 +26,7 @@ class Identity(NamedTuple):
     name: str
     patient: str  # empty if it is not known
     group: int  # shared by a patient's studies and by copies of a scan, which are not independent
+    pictures: tuple[tuple[str, bytes], ...] = ()  # its marks, which other hospitals' copies share
 
 
 class Census(NamedTuple):
@@ -78,6 +79,8 @@ class Studies:
     order: Indices | None = None  # the places to train on, by their marks. Not before 0.6.0.
     held_out_marks: Callable[[], list[bytes]] | None = None
     repeated: int = 0  # how many places give a protected label out again, as before 0.6.0
+    # Stands for each training study's file and labels, however a network reads or repeats it.
+    trained_on: Callable[[], frozenset[bytes]] = frozenset
 
     @property
     def noise_names(self) -> tuple[str, ...]:

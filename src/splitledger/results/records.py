@@ -102,7 +102,7 @@ def past_at(folder: RunFolder, config: NodeConfig, job: Job) -> Past:
 
 
 def pictures_behind(folder: RunFolder, job: Job) -> Sides:
-    """Returns the pictures that trained a job's trunk, as far as this folder or kit can know them.
+    """Returns the pictures that trained or validated a job's trunk, as far as the folder knows.
 
     Patients' IDs and files' names are left out, since each hospital has its own.
     """

@@ -1,9 +1,7 @@
 """`baseline`, `compare` and `combine`: what the hospitals gain by training together."""
 
 import asyncio
-import functools
 import json
-from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -20,7 +18,8 @@ from splitledger.learning import numerics
 from splitledger.monitoring import escaping
 
 if TYPE_CHECKING:
-    from splitledger.results.baselines import Heir, Site
+    from splitledger.results.baseline_file import Kind
+    from splitledger.results.baselines import Site
     from splitledger.results.comparison.showing import Comparison
 
 app = typer.Typer()
@@ -61,9 +60,11 @@ def baseline(
         raise BadInputError("Give one of `--pooled`, `--local` and `--alone`.")
     numerics.pin()
     from splitledger.audit.baseline import check_hospital, unapplied
+    from splitledger.cluster.from_snapshot import inherited_files
     from splitledger.learning.network.building import network_of
     from splitledger.learning.scores import describe
     from splitledger.results import baselines
+    from splitledger.results.baseline_starts import heirs_of
 
     with prints_aside():
         job, sites = _of_a_folder(source) if source.is_dir() else _of_a_file(source, bool(root))
@@ -73,8 +74,8 @@ def baseline(
             raise BadInputError(f"{source} does not have {absent[0]}'s studies. Give `--local`.")
         for note in unapplied(job, None if pooled else names[0]):
             say(f"note: {escaping.one_line(note)}")
-        kind: baselines.Kind = "pooled" if pooled else "local"
-        heir_of = _heirs(job, source, trunk)
+        kind: Kind = "pooled" if pooled else "local"
+        heir_of = heirs_of(job, source, trunk, inherited_files, say)
         summary = baselines.train(job, kind, {n: sites[n] for n in names}, heir_of, root, say)
         metric = network_of(job).task.metric
     if as_json:
@@ -118,7 +119,7 @@ def compare(
             policies = [node.policy or Policy() for node in nodes]
             fewest_patients = sharing.require_allowed(names[0], policies)
         own, other = (asyncio.run(each.predicted(names, split, status.update)) for each in sides)
-        pairs = {n: pairing.paired(own[n], other[n], f"{first} and {second}") for n in names}
+        pairs = pairing.pairs_of(own, other, f"{first} and {second}")
         status.update("computing the intervals")
         task, findings = (model := own[names[0]].model).network.task, model.findings
         found = differences.compare(task, findings, pairs)
@@ -127,6 +128,11 @@ def compare(
             say(f"Warning: only {side.root} has a model for {', '.join(lone)}: left out.")
         for words in dict.fromkeys(each for site in sites.values() for each in warnings_of(site)):
             say(f"Warning: {side.root}: {words}")
+    if sharing_pictures := differences.in_common(pairs):
+        say(
+            f"note: {', '.join(sharing_pictures)} hold out some of the same pictures. In the "
+            "overall rows, each such patient counts once."
+        )
     comparison = Comparison(
         *_names(first, second), task.metric, task.higher_is_better, split, found
     )
@@ -200,35 +206,3 @@ def _of_a_folder(root: Path) -> tuple[Job, dict[str, "Site"]]:
 
     require_record(root)
     return sites_in(RunFolder(root))
-
-
-def _heirs(job: Job, source: Path, trunk: Path | None) -> Callable[[str | None], "Heir"]:
-    from splitledger.results.baseline_starts import heir_in_kit
-
-    if job.start and source.is_dir() and not RunFolder(source).is_on_one_machine:
-        heir = heir_in_kit(job, source, trunk)
-        return lambda alone: heir
-    if trunk:
-        raise BadInputError("`--trunk` is only for a kit whose job has `[start]`. Leave it out.")
-    return functools.partial(_heir, job, source)
-
-
-def _heir(job: Job, source: Path, alone: str | None) -> "Heir":
-    """A pool has one bottom and head, so it takes those of the largest hospital that has any."""
-    from splitledger.audit.baseline import Inherited
-    from splitledger.cluster.from_snapshot import inherited_files
-    from splitledger.identity.credentials import Credentials
-    from splitledger.results.baselines import Heir
-
-    if job.start is None:
-        return Heir(Inherited())
-    files = inherited_files(job, source, unwritten := RunFolder(Path()))
-    nodes = {name: Credentials(unwritten.credentials(name)) for name in job.nodes}
-    names = [alone] if alone else sorted(job.hospitals, key=job.studies_of, reverse=True)
-    heir = next((name for name in names if nodes[name].start in files), names[0])
-    own_part, secret = files.get(nodes[heir].start), files.get(nodes[heir].secret_file)
-    if own_part and len(names) > 1:
-        say(f"note: the bottom and the head start from those of {heir}.")
-    trunk = files[nodes[job.servers[0]].start]
-    inherited = Inherited(trunk, own_part, secret and bytes.fromhex(secret.decode()))
-    return Heir(inherited, RunFolder(Path(job.start.run)).credentials(heir) if secret else None)

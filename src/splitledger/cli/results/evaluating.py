@@ -94,7 +94,7 @@ def evaluate(
     if model := exported_at(place, snapshot, None if record else hospital):
         from splitledger.results.evaluation.cohort import Cohort, record_in
 
-        cohort = Cohort(split, record_in(record, hospital, model.path) if record else None)
+        cohort = Cohort(split, *(record_in(record, hospital, model.path) if record else ()))
         asked = by or (), threshold or (), points
         _test(model, _labelled(scans, labels), cohort, *asked, out, as_json)
         return

@@ -3,7 +3,8 @@
 Both models meet the same patients, so their errors largely cancel, and the difference is known
 far better than either figure. Its uncertainty is kept as *terms* whose squares add up to its
 variance. Terms of the same patients can be averaged one by one, which gives the mean over findings
-with all their correlations. Terms of different hospitals are independent.
+with all their correlations. Terms of different *cohorts* are independent. Each hospital is a
+cohort, unless several hold out the same pictures.
 
 For AUROC there is one term for each patient. This is DeLong's method, as Obuchowski extended it to
 several studies of a patient. Any other metric has one term for each resample of whole patients.
@@ -14,6 +15,7 @@ the variance of a patient on whom the models disagree, whom the sample may lack.
 journal/comparing.md has the coverage with and without each.
 """
 
+import collections
 import functools
 import math
 import statistics
@@ -50,8 +52,9 @@ class Pair(NamedTuple):
     second: Floats
     labels: Floats
     groups: Indices  # a number for each study, which a patient's studies share
-    cohort: str  # shared by hospitals that are scored on the very same studies
+    cohort: str  # shared by hospitals that have patients in common, who then have the same numbers
     withheld: frozenset[str] = frozenset()  # findings that one of the models does not predict
+    among: np.ndarray | None = None  # which of its cohort's patients it has: see `_numbered`
 
 
 class Difference(NamedTuple):
@@ -86,8 +89,10 @@ def compare(
     task: Task, findings: Sequence[str], pairs: Mapping[str, Pair], resamples: int = RESAMPLES
 ) -> Differences:
     """With several hospitals it adds `MEAN_OF_SITES` and `ALL_PATIENTS`."""
-    seeds = {cohort: n for n, cohort in enumerate(dict.fromkeys(p.cohort for p in pairs.values()))}
-    pairs = {name: _numbered(pair) for name, pair in pairs.items()}
+    cohorts = dict.fromkeys([*(pair.cohort for pair in pairs.values()), *pairs])
+    seeds, is_shared = {cohort: n for n, cohort in enumerate(cohorts)}, bool(in_common(pairs))
+    once = {name: _numbered(pair, [pair]) for name, pair in _each_patient_once(pairs).items()}
+    pairs = {name: _numbered(pair, pairs.values()) for name, pair in pairs.items()}
     of: Callable[[list[Pair]], dict[str, Difference]]
     if type(task).measure is Findings.measure:
         of = functools.partial(_by_ranks, findings)
@@ -105,19 +110,38 @@ def compare(
     found = {name: with_their_mean(own) for name, own in found.items()}
     if len(pairs) == 1:
         return found
-    means = {MEAN_OF_SITES: mean_of_sites(found)}
-    if len(seeds) < len(pairs):  # among all patients, each would count once for each hospital
-        return found | means
 
     @functools.cache
     def together(names: tuple[str, ...]) -> dict[str, Difference]:
-        return of([pairs[name] for name in names]) if names else {}
+        return of([once[name] for name in names]) if names else {}
 
     everyone = {}
     for finding in [each for each in next(iter(found.values())) if each != MEAN_OF_FINDINGS]:
-        names = tuple(name for name, pair in pairs.items() if finding not in pair.withheld)
+        names = tuple(name for name, pair in once.items() if finding not in pair.withheld)
         everyone[finding] = together(names).get(finding, Difference(None, None, {}, 0))
-    return found | means | {ALL_PATIENTS: with_their_mean(everyone)}
+    means = mean_of_sites(found)
+    for finding in everyone.keys() & means.keys() if is_shared else ():
+        means[finding] = means[finding]._replace(counts=everyone[finding].counts)
+    if len(once) == 1:  # whose row would be the first hospital's
+        return found | {MEAN_OF_SITES: means}
+    return found | {MEAN_OF_SITES: means, ALL_PATIENTS: with_their_mean(everyone)}
+
+
+def in_common(pairs: Mapping[str, Pair]) -> list[str]:
+    """Returns the hospitals that share their cohort with another."""
+    sizes = collections.Counter(pair.cohort for pair in pairs.values())
+    return [name for name, pair in pairs.items() if sizes[pair.cohort] > 1]
+
+
+def _each_patient_once(pairs: Mapping[str, Pair]) -> dict[str, Pair]:
+    """Leaves each patient to the first hospital that has them, so that all are independent."""
+    met, once = collections.defaultdict[str, list[int]](list), {}
+    for name, pair in pairs.items():
+        if (is_new := ~np.isin(pair.groups, met[pair.cohort])).any():
+            first, second, labels = (each[is_new] for each in pair[:3])
+            once[name] = Pair(first, second, labels, pair.groups[is_new], name, pair.withheld)
+            met[pair.cohort] += pair.groups.tolist()
+    return once
 
 
 def with_their_mean(findings: dict[str, Difference]) -> dict[str, Difference]:
@@ -134,8 +158,7 @@ def mean_of_sites(sites: Differences) -> dict[str, Difference]:
     def of(finding: str) -> Difference:
         own = (each[finding] for each in sites.values() if finding in each)
         known = [each for each in own if each.value is not None]
-        distinct = {(*each.terms,) if each.terms else n: each for n, each in enumerate(known)}
-        counts = _added([each.counts for each in distinct.values()])
+        counts = _added([each.counts for each in known])
         return _mean(known, counts, min((each.patients for each in known), default=0))
 
     return {finding: of(finding) for finding in {f: 0 for own in sites.values() for f in own}}
@@ -160,8 +183,19 @@ def _mean(parts: list[Difference], counts: dict[str, int], patients: int) -> Dif
     return Difference(first, second, counts, patients, terms, unseen, freedom)
 
 
-def _numbered(pair: Pair) -> Pair:
-    return pair._replace(groups=np.unique(pair.groups, return_inverse=True)[1])
+def _numbered(pair: Pair, every: Iterable[Pair]) -> Pair:
+    """Numbers its patients from 0, in the order in which they stand `among` those of its cohort."""
+    cohort = np.unique(np.concatenate([e.groups for e in every if e.cohort == pair.cohort]))
+    own, groups = np.unique(pair.groups, return_inverse=True)
+    return pair._replace(groups=groups, among=np.isin(cohort, own))
+
+
+def _spread(terms: np.ndarray, pair: Pair) -> np.ndarray:
+    """Returns a term for each patient of the pair's cohort."""
+    assert pair.among is not None
+    spread = np.zeros(len(pair.among))
+    spread[pair.among] = terms
+    return spread
 
 
 def _added(counts: list[dict[str, int]]) -> dict[str, int]:
@@ -197,7 +231,9 @@ def _by_ranks(findings: Sequence[str], pairs: list[Pair]) -> dict[str, Differenc
         parts = np.split(terms, starts[1:-1])
         if len(pairs) > 1:  # the hospitals are fixed, so how they differ is no part of the error
             parts = [*map(_centred, parts)]
-        by_cohort = {pair.cohort: part for pair, part in zip(pairs, parts, strict=True)}
+        by_cohort = {
+            pair.cohort: _spread(part, pair) for pair, part in zip(pairs, parts, strict=True)
+        }
         unseen = 0 if np.array_equal(first, second) else (_UNSEEN_IN_RANK / fewest) ** 2
         freedom = min(fewest - 1, _freedom_of(np.concatenate(parts)))
         return Difference(*both, counts, fewest, by_cohort, unseen, freedom)
@@ -268,7 +304,14 @@ def _by_resampling(
 def _within_hospitals(pairs: list[Pair], seeds: Mapping[str, int], count: int) -> Iterator[Indices]:
     """Hospitals of one cohort draw the same patients."""
     starts = np.cumsum([0, *(len(pair.labels) for pair in pairs)])
-    for each in zip(*(resampled(p.groups, count, seeds[p.cohort]) for p in pairs), strict=True):
+
+    def drawn(pair: Pair) -> Iterator[Indices]:
+        assert pair.among is not None
+        for patients in resampled(np.arange(len(pair.among)), count, seeds[pair.cohort]):
+            times = np.bincount(patients, minlength=len(pair.among))[pair.among]
+            yield np.repeat(np.arange(len(pair.groups)), times[pair.groups])
+
+    for each in zip(*map(drawn, pairs), strict=True):
         yield np.concatenate([rows + at for rows, at in zip(each, starts, strict=False)])
 
 

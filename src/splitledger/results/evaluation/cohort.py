@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Literal, NamedTuple
 
 from splitledger.config.folder import RunFolder
-from splitledger.config.scans import SPLITS, Split
+from splitledger.config.scans import SPLITS, Scans, Split
 from splitledger.config.versions import NEWEST
 from splitledger.data import sides
 from splitledger.data.cache import Known
@@ -30,6 +30,7 @@ Marks = Sequence[Split | None]  # of studies, in their order
 class Cohort(NamedTuple):
     split: Split | Literal["all"] | None = None
     record: Past | None = None  # which overrules the table
+    divided_by: Scans | None = None  # the settings with which that record was made
 
     @property
     def skipped(self) -> tuple[Split | None, ...]:
@@ -37,6 +38,17 @@ class Cohort(NamedTuple):
         if self.record or self.split in ("all", None):
             return ()
         return tuple(each for each in (*SPLITS, None) if each != self.split)
+
+    def refuse_idle_keys(self, scans: Scans) -> None:
+        """Only a job draws and repeats studies. Its own settings may stand beside its record."""
+        usual, own = Scans(folder=""), self.divided_by
+        for key in "held_out_share", "test_share", "folds", "fold", "oversample":
+            if getattr(scans, key) not in (getattr(usual, key), getattr(own or usual, key)):
+                raise BadInputError(
+                    f"`scans.{key}` would have no effect, because only a job divides and repeats "
+                    "studies. Remove the key. To score the studies that a job has drawn, name its "
+                    "kit or folder in `--record`, and add `--split test`."
+                )
 
     def places(self, origin: str, marks: Marks, unread: Marks = ()) -> list[int]:
         """Returns the places of the chosen studies, or raises `BadInputError`."""
@@ -70,16 +82,16 @@ class Cohort(NamedTuple):
         assert self.record
         relations = Relations(studies, known, NEWEST.arithmetic, self.record)
         own, inherited, *_ = self.record
-        trained = {*relations.seen(studies, sides.joined([own, inherited]))}
-        judged = {*relations.seen(studies, own.of_validation())}
+        trained = {*relations.seen(studies, both := sides.joined([own, inherited]))}
+        judged = {*relations.seen(studies, both.of_validation())}
         return [
             "train" if each.name in trained else "val" if each.name in judged else "test"
             for each in studies
         ]
 
 
-def record_in(place: Path, hospital: str | None, model: Path) -> Past:
-    """Returns a hospital's record, with the pictures of any others that the folder knows."""
+def record_in(place: Path, hospital: str | None, model: Path) -> tuple[Past, Scans | None]:
+    """Returns a hospital's record, with any others' pictures in the folder, and its `[scans]`."""
     folder, config = RunFolder(place), places.hospital_in(place, hospital)
     if json.loads(text_in(model)).get("run") != config.run:
         raise BadInputError(
@@ -92,4 +104,4 @@ def record_in(place: Path, hospital: str | None, model: Path) -> Past:
     own, inherited, *_ = records.past_at(folder, config, job)
     inherited = sides.joined([inherited, records.pictures_behind(folder, job)])
     secret = Credentials(credentials).secret()
-    return Past(own.keyed(secret), inherited.keyed(secret), secret)
+    return Past(own.keyed(secret), inherited.keyed(secret), secret), job.scans

@@ -27,7 +27,7 @@ from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Split
 from splitledger.data import sides
-from splitledger.data.opening import as_trained, findings_of, open_held
+from splitledger.data.opening import as_trained, findings_of, open_held, pictures_in, sides_in
 from splitledger.errors import BadInputError, FatalError, PendingError
 from splitledger.hospital import metrics
 from splitledger.hospital.gate import has_declined
@@ -69,7 +69,7 @@ async def of_hospitals(
 ) -> Outcome:
     sites: list[site.Evaluated] = []
     shared: dict[str, Evaluation] = {}
-    is_a_kit = not places.has_several_nodes(folder)
+    is_a_kit, behind = not places.has_several_nodes(folder), pictures_of_all(folder, split)
     async with contextlib.aclosing(models_in(folder, [name] if name else [], number)) as models:
         async for model in models:
             tell(f"evaluating {(config := model.config).name}")
@@ -80,7 +80,7 @@ async def of_hospitals(
                     raise BadInputError(HAS_DECLINED)
                 if model.chosen.snapshot.final and (noted := _as_scored(config)):
                     return noted
-            predicted = await site.predicted(await rechecked(model), split)
+            predicted = site.unseen(await site.predicted(await rechecked(model), split), behind)
             evaluated, shown = site.measured(predicted, specificities), site.for_own_eyes(predicted)
             sites.append(evaluated if shown is predicted else site.measured(shown, specificities))
             own, others = await _share(model, evaluated, is_once)
@@ -102,6 +102,16 @@ def of_a_baseline(
         tell(f"evaluating {each}")
         sites.append(site.measured(site.of_a_baseline(baseline, each, split), specificities))
     return _outcome(sites, None, (), out, tell)
+
+
+def pictures_of_all(folder: RunFolder, split: Split) -> sides.Sides:
+    """Returns what has trained or validated a run, if the folder has several hospitals' records."""
+    try:
+        return pictures_in(sides_in(folder).values() if places.has_several_nodes(folder) else ())
+    except BadInputError:
+        if split == "test":
+            raise
+        return sides.Sides()  # another hospital's damaged record costs only a warning
 
 
 def hospitals_in(folder: RunFolder, number: int | None) -> tuple[list[str], int | None, Log | None]:

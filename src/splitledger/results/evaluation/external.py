@@ -86,6 +86,7 @@ def evaluate(
     cohort: Cohort = Cohort(),  # noqa: B008
 ) -> Tested:
     task, findings = model.network.task, model.findings
+    cohort.refuse_idle_keys(scans)
     columns = [grouping.column for grouping in groupings]
     if twice := [each for each in columns if columns.count(each) > 1]:
         raise BadInputError(f"`--by` names `{twice[0]}` twice. Give it once, with all its limits.")

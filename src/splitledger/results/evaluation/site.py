@@ -5,14 +5,16 @@ one in its records. Nothing else leaves: the predictions and the labels are join
 """
 
 import dataclasses
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+import logging
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import numpy as np
 
 from splitledger.audit.models import held_out_results, open_as_trained
 from splitledger.config.scans import Split
+from splitledger.data.sides import Sides
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead, HeldOut
@@ -36,6 +38,7 @@ class Predicted:
     split: Split
     identities: list[Identity]
     held_out: HeldOut
+    trained_on: Callable[[], frozenset[bytes]] = field(default=frozenset, kw_only=True)
 
     @property
     def patients(self) -> int:
@@ -83,7 +86,8 @@ async def predicted(model: TrainedModel, split: Split) -> Predicted:
     number, snapshot = model.chosen
     made_by = f"snapshot {number}, after {snapshot.steps:,} steps"
     best_epoch = snapshot.epochs if snapshot.is_best else None
-    return Predicted(name, model, made_by, best_epoch, split, site.held_out_identities(), held_out)
+    found = made_by, best_epoch, split, site.held_out_identities(), held_out
+    return Predicted(name, model, *found, trained_on=site.trained_on)
 
 
 def of_a_baseline(baseline: KeptBaseline, hospital: str, split: Split) -> Predicted:
@@ -100,8 +104,26 @@ def of_a_baseline(baseline: KeptBaseline, hospital: str, split: Split) -> Predic
     held_out = site.held_out(results)
     made_by = f"{baseline.kind} baseline, after epoch {kept.epoch}"
     best_epoch = kept.epoch if model.job.training.keeps_best else None
-    identities = studies.held_out_identities()
-    return Predicted(hospital, model, made_by, best_epoch, split, identities, held_out)
+    found = made_by, best_epoch, split, studies.held_out_identities(), held_out
+    return unseen(Predicted(hospital, model, *found, trained_on=site.trained_on), baseline.pictures)
+
+
+def unseen(site: Predicted, behind: Sides) -> Predicted:
+    """Refuses a test whose pictures have trained or validated the model at another hospital.
+
+    The validation studies are the job's own, so for those it can only warn.
+    """
+    is_test = site.split == "test"
+    known = behind.trained | behind.held_out if is_test else behind.trained
+    if seen := [each.name for each in site.identities if not known.isdisjoint(each.pictures)]:
+        words = (
+            f"{len(seen):,} of {site.hospital}'s {site.studies_in_words}, such as {seen[0]}, have "
+            f"pictures that another hospital has trained{' or validated' * is_test} this model on"
+        )
+        if is_test:
+            raise BadInputError(f"{words}, so the scores would be too good. Remove their rows.")
+        logging.getLogger(__name__).warning("Warning: %s, so the scores are too good.", words)
+    return site
 
 
 def for_own_eyes(site: Predicted) -> Predicted:
