@@ -42,3 +42,26 @@ commands that report results build the network in the new way, if a trial shows 
 - **That a fresh model needs no care.** A frozen layer that caches in `eval` had cached its random weights before the file was loaded, so the first
   version refused a sound model. An earlier bug's script showed it. Running statistics also drifted from one trial to the next.
 - **That a norm layer whose hook has run was run.** A subclass may skip itself. A trial now changes the statistics to see whether they are read.
+
+## Which models pass
+
+The checks accept 26 models: from MONAI, DenseNet-121, a 3-D ResNet, EfficientNet, SE-ResNet, ViT, `Classifier`, BasicUNet, SegResNet,
+AttentionUnet, VNet and UNet; and from `transformers`, ViT with and without LoRA, DINOv2, BEiT, DeiT, Swin, ConvNeXt, ResNet in `eval` with and
+without a frozen stage, MobileNetV2, RegNet, LeViT, SegFormer, PoolFormer and CvT. Each was tried with and without `one_model`, most of them in
+a small size. Release 0.5.0's checks accept all but CvT. Four were also tried with `cut_kib` and with two views. Neither version could cut
+DynUNet after the layers that we named, as it holds them under two names.
+
+## The cost
+
+These are processor seconds for all checks of a network with batches of 32, on one core of a busy AMD EPYC. The two versions ran in turn.
+
+| Network | Who checks | 0.5.0 | Now |
+|---|---|---|---|
+| `examples/networks/small.py` | a hospital | 0.50, 0.41, 0.38 | 0.41, 0.51, 0.53 |
+| `examples/networks/vit.py` | a hospital | 4.2 | 5.0 |
+| DenseNet-121 at 32² | a hospital | 14.2, 16.0, 14.5 | 12.9, 13.2, 12.3 |
+| ResNet-50 at 224² | a hospital | 79, and 8.3 GiB | 58, and 4.9 GiB |
+| ResNet-50 at 224² | a server | 45 | 25 |
+
+The fresh model needs no recording, which pays for the new trials in `eval`. Running the comparison at the servers too took the ViT's checks
+there from 1.9 s to 4.8 s. So a server with the hospitals' kernels leaves it to them.
