@@ -56,8 +56,9 @@ Settling and scoring send exactly twice the bytes if the job has several servers
 | Settling, for which the final snapshot waits | 0.5 GiB | 1.0 GiB |
 | Scoring, which comes after the final snapshot | 1.0 GiB | 2.0 GiB |
 
-So the final snapshot waits for 32 further forward passes of each hospital: 1,280 in all, beside 100,000 steps. A hospital that has no steps left asks its two servers
-at once, and runs its bottom once for both. One that still trains asks them in turn, so that its steps keep their leases.
+So the final snapshot waits for 32 further forward passes of each hospital: 1,280 in all, beside 100,000 steps. A hospital asks its two servers at once, and runs its
+bottom once for both. It asks them in turn only while it trains with one or two steps in flight, as its leases may then be tight. At first it did so whenever it
+trained, and a snapshot on a link of 4 Mbit/s was then still pending after 100 s on three crowded cores.
 
 We timed `splitledger run` with the stand-in, three servers, and two hospitals of 1,024 training and 1,024 held-out studies. All nodes shared two virtual cores of an
 AMD EPYC whose other cores were busy. The commits before and after the change ran in turn, and the times are from the hospitals' egress records.

@@ -6,6 +6,7 @@ must go to a server that has measured them itself, and has come to the digest th
 """
 
 import asyncio
+import collections
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import TypeVar
@@ -36,7 +37,8 @@ class Measurement:
         self._batches = self._batches[-self._model.statistics_batches :]
         self._so_far: dict[str, list[bytes]] = {}  # by server, the digest after each batch
         # Several passes may wait for the statistics at once.
-        self._measuring, self._confirming = asyncio.Lock(), asyncio.Lock()
+        self._measuring = collections.defaultdict[str, asyncio.Lock](asyncio.Lock)  # by server
+        self._confirming = asyncio.Lock()
         self._confirmed: bytes | None = None
 
     async def confirmed(self, is_logged: Callable[[bytes], bool] | None = None) -> bytes | None:
@@ -61,7 +63,7 @@ class Measurement:
         """Calls `use` with their digest. After a `LinkError` it can go on from where it was."""
         digests = self._so_far.setdefault(server, [])
         try:
-            async with self._measuring:
+            async with self._measuring[server]:
                 with sending_for("settling"):
                     await self._measure_the_rest(server, digests)
             if self._confirmed and digests[-1] != self._confirmed:

@@ -203,7 +203,13 @@ class Hospital:
         self._attempts = Attempts(
             job, model, workers, store, computing, servers, grants, home, changed, waits
         )
-        opinions = Opinions(servers, waits, stop_if_hopeless, lambda: not state.batches.left)
+        # Its leases have room for one more pass if they have for several steps.
+        opinions = Opinions(
+            servers,
+            waits,
+            stop_if_hopeless,
+            lambda: places.most_steps > 2 or not state.batches.left,
+        )
         recomputer = Recomputer(name, job, model, workers, boundary, opinions)
         self._rebuilder = Rebuilder(
             in_flight, state, recomputer, store.is_gradient_of, waits, self._withdraw_waivers

@@ -114,7 +114,7 @@ class Opinions:
     _servers: Servers
     _waits: Waits
     _stop_if_hopeless: Callable[[str, LinkError], None]  # is told of each server that fails
-    _has_the_link: Callable[[], bool]  # to itself, so that it can ask the first two at once
+    _has_room: Callable[[], bool]  # on its link, to ask the first two servers at once
     _patience_s: tuple[float, float] = math.inf, math.inf  # for a first result, and for a second
 
     def __post_init__(self) -> None:
@@ -154,7 +154,7 @@ class Opinions:
 
         with self._waits.on(lambda: tally.awaited(purpose)):
             while True:
-                count = 1 if is_logged or tally.by_server or not self._has_the_link() else 2
+                count = 1 if is_logged or tally.by_server or not self._has_room() else 2
                 if servers := self._servers.to_ask(count, turn, asked, tally.by_server):
                     asked.update(servers)
                     for results in await every(map(ask, servers)):

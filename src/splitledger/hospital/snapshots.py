@@ -231,7 +231,7 @@ class OwnParts:
                     measurement = self._measuring(weights, version, batches)
                     statistics = await measurement.confirmed()
                 if model.settles:
-                    # While steps are left, it makes one pass at a time, so they keep their leases.
+                    # While steps are left, it sends one batch at a time, so they keep their leases.
                     settlement = await self._settler.settle(
                         *(weights, version, batches, measurement),
                         has_the_link=not state.batches.left,
