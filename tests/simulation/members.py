@@ -159,6 +159,7 @@ def members_in(world: World) -> Iterator[None]:
         disk.Disk: {"time_a_sync": lambda _: 0.0},
         disk: {
             "secrets": chance,
+            "sync_folder": lambda _: None,
             "Path": _Path,
             "files_in": _Path.glob,
             "make_folder": _Path.make_folder,
