@@ -9,18 +9,25 @@ from msgspec.structs import replace
 from safetensors.numpy import load_file, save
 
 from splitledger.audit.baseline import central_job
+from splitledger.cluster.scans import check_scans
+from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job, load_job
 from splitledger.config.scans import Scans
 from splitledger.config.training import Training
 from splitledger.data.opening import open_own, pictures_in
 from splitledger.data.sides import Past
 from splitledger.errors import BadInputError
+from splitledger.learning.studies import Identity
+from splitledger.protocol.entries import Evaluation, SharedFinding
 from splitledger.protocol.steps import digest
+from splitledger.results.comparison.differences import Difference
+from splitledger.results.comparison.showing import Comparison
+from splitledger.results.evaluation import alliance
 from splitledger.results.evaluation.cohort import Cohort
 from tests.clusters import splitledger
 from tests.evaluation.test_compare import printed
 from tests.keys.project import STUDIES, write_keys, write_project, write_table
-from tests.keys.table import FOLDER, options
+from tests.keys.table import FOLDER, options, splits
 from tests.scans.test_views import in_process
 
 KEYS = FOLDER | {"studies": [20], "batch_size": 4, "trunk_servers": 1, "scans.held_out_share": 0.5}
@@ -122,10 +129,37 @@ def test_a_patient_whom_two_sites_test_on_counts_once(home: Path, common: int) -
         assert rows["all patients"]["spot"]["positives"] == mean["positives"]
 
 
+def test_the_alliances_table_is_no_surer_for_a_common_test() -> None:
+    held_out = [Identity(f"{n}.png", "", n, (("file", bytes([n])),)) for n in range(50)]
+    overlap = alliance.overlap_of(dict.fromkeys("ab", held_out))
+    shared = [Evaluation(name, 0, (SharedFinding(800, 700, 900, (20, 30), -3),)) for name in "ab"]
+    outline = {"spot": ["positives", "negatives"]}
+    one, both = (
+        alliance.pooled(e, "auroc", outline, overlap)["spot"] for e in (shared[:1], shared)
+    )
+    assert both.counts == one.counts and both.mean == pytest.approx(one.mean)
+
+
 @pytest.mark.parametrize("there", ["train", "val"])
 def test_a_picture_that_another_site_has_used_is_no_test(home: Path, there: str) -> None:
     two_sites(home, range(2), there)
     refuses("another hospital has trained or validated", "evaluate seed-0 --split test")
+
+
+def test_a_run_is_told_of_a_held_out_picture_that_another_site_trains_on(home, caplog) -> None:
+    for name, split in {"hospital-0": 4, "hospital-1": 5}.items():
+        shutil.copytree(home / "site", home / name)
+        write_table(home / name / "labels.csv", split=splits(split))
+    keys = FOLDER | {"studies": [30, 30], "scans.folder": "{hospital}"}
+    check_scans(load_job(write_keys(home / "job.toml", keys)), RunFolder(home / "run"))
+    assert "that another hospital trains on" in caplog.text
+
+
+def test_a_mean_says_which_hospital_it_lacks() -> None:
+    known = {"spot": Difference(0.8, 0.7, {}, 50)}
+    rows = {"north": known, "south": {}, "mean of sites": known}
+    lines = Comparison("a", "b", "AUROC", True, "test", rows).lines()
+    assert "Warning: the means lack spot at south." in lines
 
 
 def test_validation_studies_never_pass_for_a_later_test(home: Path) -> None:

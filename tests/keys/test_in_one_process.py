@@ -17,7 +17,7 @@ from splitledger.protocol.models import Measure, Scores
 from splitledger.results.fit import fit
 from tests.keys import effects
 from tests.keys.project import write_keys
-from tests.keys.table import ERRATIC, FOLDER, FROZEN, NPZ, NUMBERS, ONE_MODEL, PARTS, rates
+from tests.keys.table import ERRATIC, FOLDER, FROZEN, NPZ, NUMBERS, ONE_MODEL, PARTS, options, rates
 from tests.repository import EXAMPLES
 
 MACHINES = {
@@ -67,6 +67,24 @@ def test_a_baseline_keeps_the_epoch_that_scores_best(home) -> None:
     assert (
         train_baseline(replace(job, training=replace(job.training, keep_best=True)), None) == best
     )
+
+
+def test_a_baseline_reports_its_last_and_its_best_epoch_under_a_runs_keys(home) -> None:
+    plain = effects.baseline(write_keys(home / "job-0.toml", ERRATIC))
+    kept = effects.baseline(write_keys(home / "job-0.toml", ERRATIC | {"training.keep_best": True}))
+    assert kept["auroc"] == plain["auroc"] and kept["best"]["epoch"] < ERRATIC["epochs"]
+    assert kept["best"]["auroc"]["mean"] > plain["auroc"]["mean"]
+
+
+@pytest.mark.parametrize("part", ["bottom", "head"])
+def test_fit_trains_what_was_frozen_only_to_keep_an_earlier_runs_weights(home, part: str) -> None:
+    def fitted(keys: dict) -> bytes:
+        job = load_job(write_keys(home / "job-0.toml", FOLDER | {"start.run": "earlier"} | keys))
+        state = decode(fit(job, job.scans, Trunk(job).initial_state(), Sides(), 1, id)[0].own_part)
+        return [each.tolist() for name, each in sorted(state.items()) if name.startswith(part)]
+
+    frozen = options(fixed=[part])
+    assert fitted(frozen) == fitted({}) != fitted(frozen | {"start.run": None})
 
 
 def test_a_baseline_that_diverges_says_so(home) -> None:

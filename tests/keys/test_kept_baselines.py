@@ -48,7 +48,8 @@ def test_a_kept_baseline_gives_its_scores_again(home: Path, tmp_path: Path, titl
         splitledger("run", earlier, "--dir", home / "earlier")
     job = write_keys(home / "job-0.toml", JOBS[title])
     for kind in "pooled", "local":
-        [summary] = printed("baseline", job, f"--{kind}", "--dir", tmp_path / kind).values()
+        report = printed("baseline", job, f"--{kind}", "--dir", tmp_path / kind)
+        *_, summary = report.get("best", report).values()
         assert scores_of(tmp_path / kind) == summary["hospitals_by_finding"]
     found = printed("compare", tmp_path / "pooled", tmp_path / "local", "--together")
     assert "all patients" not in found  # `data.npz` gives all hospitals the same studies

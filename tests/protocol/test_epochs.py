@@ -205,6 +205,13 @@ def test_the_run_stops_when_its_patience_is_spent_and_not_before() -> None:
     assert marks == [Marked(4, 20, True, 5)]
 
 
+@pytest.mark.parametrize(("rules", "chosen"), [(4, 5), (5, 2)])
+def test_an_epoch_that_only_late_scores_let_be_trained_is_not_the_best(rules, chosen) -> None:
+    train(state := begun(replace(JOB, versions=replace(JOB.versions, rules=rules))), 10)
+    withhold(state, B, 1, 2, 3, 4, 5)
+    assert score(state, A, 500, 700, 600, 600, 900) == ["Stopped"] and best(state) == [chosen]
+
+
 def test_no_run_is_stopped_before_its_slowest_hospital_has_given_its_first_score() -> None:
     train(state := begun(), 8)
     assert score(state, A, 900, 900, 900, 900) == [] and best(state) == []

@@ -314,7 +314,7 @@ class Replay:
             is_silent = steps - then >= 50 * len(saved) and passed - before >= min(
                 8, passed - ended
             )
-            is_scoring = patience is not None and owed > patience + 1
+            is_scoring = patience and owed > (2 if self.job.versions.rules > 4 else patience + 1)
             if not own or (is_silent and ended <= self._epochs_marked and not is_scoring):
                 away.append(passed - before if own else passed + 2)
         return max(away, default=0)
@@ -338,7 +338,11 @@ class Replay:
         sites -= {name for each in judged for name, why in each.excuses.items() if why != "failed"}
         known = ([marker.scores.get(name) for name in sites] for marker in judged)
         sums = [-math.inf if None in scores else sum(scores) for scores in known if scores]
-        return len(sums) > patience and max(sums[-patience:]) <= max(sums[:-patience]) > -math.inf
+        ends = range(patience + 1, len(sums) + 1)
+        ends = ends if self.job.versions.rules > 4 else ends[-1:]
+        return any(
+            max(sums[n - patience : n]) <= max(sums[: n - patience]) > -math.inf for n in ends
+        )
 
     def servers_at(self, *stages: str) -> list[str]:
         return [name for name, (stage, _) in self.stages.items() if stage in stages]

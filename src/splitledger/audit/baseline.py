@@ -9,7 +9,7 @@ leaves out, which are the price of splitting, and so a part of what the comparis
 """
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Executor, ThreadPoolExecutor
 from itertools import repeat
 from typing import Any, NamedTuple
@@ -30,7 +30,7 @@ from splitledger.learning.scores import summarise
 from splitledger.learning.studies import Batch, Census, Indices, Studies
 from splitledger.learning.tensors import decode, encode
 from splitledger.learning.trunk import Trunk
-from splitledger.protocol.models import NonFiniteError, RoundFacts
+from splitledger.protocol.models import NonFiniteError, RoundFacts, Scores
 
 THREADS = 4  # more only queue for the interpreter's lock, and are slower
 _MOST_ROUND_STEPS = 32
@@ -57,6 +57,7 @@ def train_baseline(
     alone: str | None,
     inherited: Inherited = _NOTHING,
     opened: Mapping[str, Studies] | None = None,  # by default, as a new run would divide them
+    on_scores: Callable[[Mapping[str, Scores]], object] = lambda _: None,  # of each scored epoch
 ) -> ScoredEpoch:
     """Returns the model of the last epoch, or of the best if the job keeps that."""
     check_hospital(job, alone, "--alone")
@@ -79,6 +80,7 @@ def train_baseline(
         state, statistics = as_in_a_snapshot(pooled, state, trunk, served)
         rest = repeat(state), repeat(trunk), repeat(served), repeat(statistics)
         scores = dict(zip(names, threads.map(evaluate, models, *rest), strict=True))
+        on_scores(scores)
         return ScoredEpoch(number, state, served, statistics, scores)
 
     with ThreadPoolExecutor(THREADS) as threads:

@@ -27,7 +27,7 @@ def check_scans(job: Job, folder: RunFolder) -> dict[str, tuple[int, int]]:
 
     It fills the hospitals' caches too. The job may still be fixed, as the run has not begun.
     """
-    counts = {}
+    counts, trained, held_out = {}, set[bytes](), dict[str, dict[bytes, str]]()
     problems, warnings, nowhere = [], [], list(job.data.findings)
     inherited, idle_shares = inherited_sides(job), 0
     if job.data.npz and inherited:  # every hospital is scored on the one test split
@@ -48,6 +48,8 @@ def check_scans(job: Job, folder: RunFolder) -> dict[str, tuple[int, int]]:
             warnings += [(name, words) for words in warnings_of(job, name, own)]
             nowhere = [finding for finding in nowhere if finding in own.names.unnamed]
             counts[name] = len(own.training), len(own.held_out)
+            trained.update(own.known[study.name].pixels for study in own.training)
+            held_out[name] = {own.known[study.name].pixels: study.name for study in own.held_out}
             idle_shares += own.splits.has_idle_share
     if nowhere and not problems:
         raise BadInputError(f"At every hospital, {own.names.about(nowhere)}")
@@ -56,6 +58,13 @@ def check_scans(job: Job, folder: RunFolder) -> dict[str, tuple[int, int]]:
             "`scans.held_out_share` would have no effect, because every hospital marks its "
             "validation studies itself. Remove the key."
         )
+    for name, studies in held_out.items():
+        if seen := sorted(studies[each] for each in studies.keys() & trained):
+            words = (
+                f"{len(seen):,} of {name}'s held-out studies, such as {seen[0]}, have pictures "
+                "that another hospital trains on, so its scores will be too good."
+            )
+            warnings.append((name, words))
     for words in _once_each(warnings):
         log.warning("Warning: %s", words)
     if problems:

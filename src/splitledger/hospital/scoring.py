@@ -31,13 +31,14 @@ from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.store import Store
 from splitledger.hospital.traffic import sending_for
 from splitledger.protocol.entries import UNNAMED, NoScore, Score
+from splitledger.protocol.epochs import MOST_UNSCORED
 from splitledger.protocol.models import HospitalModel, NonFiniteError
 from splitledger.protocol.ports import MetricsLog, Workers
 from splitledger.system.concurrency import Signal
 
 log = logging.getLogger(__name__)
 
-_SPARE_EPOCHS = 2  # that may be unscored beyond the job's patience, so that a hitch costs no time
+_SPARE_EPOCHS = 2  # unscored beyond the patience, which the log expects of a job from release 0.5.0
 _MOST_WAITING = 4  # if epochs end faster than they are scored, the oldest go without a score
 
 
@@ -86,8 +87,10 @@ class Scorer:
     @property
     def is_far_behind(self) -> bool:
         """Whether training should wait, or it could end before the scores that are to stop it."""
-        patience = self._job.training.patience
-        return patience is not None and len(self._state.unscored) > patience + _SPARE_EPOCHS
+        if (patience := self._job.training.patience) is None:
+            return False
+        is_new = self._job.versions.rules > FOURTH.rules
+        return len(self._state.unscored) > (MOST_UNSCORED if is_new else patience + _SPARE_EPOCHS)
 
     def notice_lost_scores(self) -> None:
         """Those of snapshots can be made again."""

@@ -17,7 +17,8 @@ Sites differ, so only the same sites' scores can be compared. A hospital *counts
 a score and has withheld none, and an epoch in which such a hospital has failed cannot be the best.
 A score on other held-out studies than the hospital's first score is taken as withheld. The best has
 the best mean, and is the earliest of its equals. All this follows from the log, so every reader
-finds the same epoch.
+finds the same epoch. Epochs after the one at which the patience ran out do not count, as only the
+delay of the scores has let them be trained.
 """
 
 import bisect
@@ -38,6 +39,7 @@ _MOST_SKIPPED = 6  # epochs, or a quarter of those so far if that is more
 # steps each. If it was drifting behind already, they must also have trained so many epochs.
 _SILENT_EPOCHS, _SILENT_STEPS = 8, 50
 _LONG_EPOCHS = 10  # an absence is long if it lasts more than this, and over a third of the job
+MOST_UNSCORED = 2  # epochs with which a hospital trains on, if the job has a patience
 
 
 class Absences(msgspec.Struct):
@@ -52,7 +54,7 @@ class Absences(msgspec.Struct):
         sites: dict[str, Batches],
         epochs: int,
         snapshots: list[Snapshot],
-        patience: int | None,
+        most_owed: int | None,  # scores, beyond which a hospital stops training to give them
     ) -> int | None:
         """Returns the epoch of the snapshot that an absence calls for now, or 0 for a spare one.
 
@@ -77,7 +79,7 @@ class Absences(msgspec.Struct):
             if ended > marked or steps - steps_then < _SILENT_STEPS * len(sites):
                 return 0
             owed = sum(name not in (*e.scores, *e.behind) for e in snapshots if e.epochs)
-            pauses_to_score = patience is not None and owed > patience + 1
+            pauses_to_score = most_owed is not None and owed > most_owed
             is_silent = passed - passed_then >= min(_SILENT_EPOCHS, passed - ended)
             return passed - passed_then if is_silent and not pauses_to_score else 0
 
@@ -130,18 +132,22 @@ def all_withhold(snapshots: list[Snapshot], hospitals: set[str]) -> bool:
     return first is not None and all(first.scores.get(name) == "withheld" for name in hospitals)
 
 
-def judge(snapshots: list[Snapshot], hospitals: set[str], higher_is_better: bool) -> int:
+def judge(
+    snapshots: list[Snapshot], hospitals: set[str], higher_is_better: bool, patience: int | None
+) -> int:
     """Sets `is_best`, and returns how many later epochs have been judged no better."""
     of_all = (e for e in snapshots if e.epochs and hospitals <= e.parties.difference(e.behind))
     judged = list(itertools.takewhile(lambda each: hospitals <= each.scores.keys(), of_all))
     answers = ([each.scores[hospital] for each in judged] for hospital in hospitals)
     counted = [own for own in answers if "withheld" not in own and set(own) != {"failed"}]
-    merits = {}
+    best, most = None, -math.inf
     for place, epoch in enumerate(zip(*counted, strict=True)):
+        if patience and best is not None and place - best > patience:
+            break
         if len(values := [each for each in epoch if isinstance(each, float)]) == len(epoch):
             total = float(f"{math.fsum(values):.12g}")  # or 0.1 + 0.2 would beat 0.15 + 0.15
-            merits[place] = total if higher_is_better else -total
-    best = max(merits, key=merits.__getitem__, default=None)
+            if (merit := total if higher_is_better else -total) > most:
+                best, most = place, merit
     for each in snapshots:
         each.is_best = best is not None and each is judged[best]
     return 0 if best is None else len(judged) - 1 - best

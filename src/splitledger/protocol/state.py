@@ -32,7 +32,7 @@ import msgspec
 
 from splitledger.config.job import Job
 from splitledger.config.names import is_hospital
-from splitledger.config.versions import FIRST, SECOND, THIRD
+from splitledger.config.versions import FIRST, FOURTH, SECOND, THIRD
 from splitledger.protocol.accounts import MOST_TIMES_PLANNED, Account, Batches, PreparedGroup
 from splitledger.protocol.entries import (
     TRUNK,
@@ -93,7 +93,7 @@ from splitledger.protocol.entries import (
     Zoned,
     decode_entry,
 )
-from splitledger.protocol.epochs import Absences, all_withhold, judge, to_be_told
+from splitledger.protocol.epochs import MOST_UNSCORED, Absences, all_withhold, judge, to_be_told
 from splitledger.protocol.groups import are_alike, ends_a_group
 from splitledger.protocol.models import RoundFacts
 from splitledger.protocol.roster import Place, Roster
@@ -544,7 +544,9 @@ class State(msgspec.Struct, dict=True):
         sites, done = self.batches_by_hospital(), None
         if self.rules >= 3:
             self.absences = self.absences or Absences()
-            done = self.absences.epoch_without(sites, self.epochs, self.snapshots, self.patience)
+            is_new = self.rules > FOURTH.rules
+            most_owed = self.patience and (MOST_UNSCORED if is_new else self.patience + 1)
+            done = self.absences.epoch_without(sites, self.epochs, self.snapshots, most_owed)
         if done == 0 and self.may_mark:
             return self._mark(final=False)
         done = done or min(self.epochs * each.saved // each.total for each in sites.values())
@@ -767,7 +769,8 @@ class State(msgspec.Struct, dict=True):
         if self.has_stopped_waiting:  # so hospitals have evaluated the best as it stood
             return []
         hospitals = set(self.batches_by_hospital())
-        since_best = judge(self.snapshots, hospitals, self.terms.higher_is_better)
+        patience = self.patience if self.rules > FOURTH.rules else None
+        since_best = judge(self.snapshots, hospitals, self.terms.higher_is_better, patience)
         return self._stop() if self.patience and since_best >= self.patience else []
 
     @property

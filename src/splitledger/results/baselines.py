@@ -131,7 +131,7 @@ def train(
     root: Path | None,
     say: Callable[[str], None],
 ) -> dict[str, Any]:
-    """Returns the summary of the validation scores. `heir_of` is given None for the pool."""
+    """Returns the validation scores, as a run's report has them. `heir_of` gets None for a pool."""
     scans = {name: site.scans and replace(site.scans, cache=None) for name, site in sites.items()}
     heirs = {alone: heir_of(alone) for alone in ([None] if kind == "pooled" else [*sites])}
     starts = [
@@ -157,16 +157,21 @@ def train(
             say(f"The baseline in {root} has already been trained.")
             return earlier.summary
         studies = {name: each.studies for name, each in opened.items()}
-        scores, models = dict[str, Scores](), dict[str, KeptModel]()
+        last, scores, epochs = dict[str, Scores](), dict[str, Scores](), dict[str, int]()
+        models = {}
         for alone, heir in heirs.items():
-            epoch = train_baseline(job, alone, heir.inherited, studies)
+            epoch = train_baseline(job, alone, heir.inherited, studies, last.update)
             scores |= epoch.scores
+            epochs |= dict.fromkeys(epoch.scores, epoch.number)
             if job.training.keeps_best:
                 whose = f" at {alone}" if alone and len(sites) > 1 else ""
                 say(f"The best epoch{whose} was {epoch.number}, of at most {job.epochs}.")
             if root:
                 models[alone or kind] = _keep_model(root, alone or kind, epoch, heir)
-        summary = summarise(scores)
+        summary = {(key := network_of(job).task.metric.lower()): summarise(last)}
+        if job.training.keeps_best:
+            common = max(epochs.values()) if len({*epochs.values()}) == 1 else None
+            summary["best"] = {"epoch": common, "epochs": epochs, key: summarise(scores)}
         if root:
             kept = {n: _keep_site(root, n, sites[n], each.files) for n, each in opened.items()}
             _keep_job(RunFolder(root), job)

@@ -7,6 +7,8 @@ The head starts where every head of the alliance did, which is what the trunk ha
 At the end the bottom and the head are settled, as those of a snapshot are.
 """
 
+import contextlib
+import dataclasses
 import itertools
 import logging
 from collections.abc import Callable, Iterator
@@ -30,7 +32,8 @@ from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import optimisers, own_statistics
 from splitledger.learning.best_epoch import ScoredEpoch, best_epoch
 from splitledger.learning.hospital import BottomAndHead
-from splitledger.learning.network.building import network_of
+from splitledger.learning.network.building import BuiltNetwork, build_network, network_of
+from splitledger.learning.network.parts import Part
 from splitledger.learning.tensors import Tensors, decode, from_wire, pull_back, to_wire
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import TRUNK
@@ -122,22 +125,56 @@ def fit(
     studies = own.studies()
     assert studies.training_count
     alone, secret = replace(alone, studies=(studies.training_count,)), mock_secret(job, "fit")
-    site, trunk = BottomAndHead(alone, _SITE, secret, studies), Trunk(alone)
-    network, served = network_of(alone), trunk.served(trunk_part)
+    network, trunk = network_of(alone), Trunk(alone)
+    served = trunk.served(trunk_part)
 
     def scored(number: int, state: bytes) -> ScoredEpoch:
         state, statistics = as_in_a_snapshot(site, state, trunk, served)
         scores = evaluate(site, state, trunk, served, statistics)
         return ScoredEpoch(number, state, served, statistics, {_SITE: scores})
 
-    ended = enumerate(_train(alone, site, decode(served), tell), start=1)
-    wanted = (each for each in ended if training.keeps_best or each[0] == epochs)
-    best = best_epoch(itertools.starmap(scored, wanted), training.patience)
+    with _thawed(network) if job.start else contextlib.nullcontext():
+        site = BottomAndHead(alone, _SITE, secret, studies)
+        ended = enumerate(_train(alone, site, decode(served), tell), start=1)
+        wanted = (each for each in ended if training.keeps_best or each[0] == epochs)
+        best = best_epoch(itertools.starmap(scored, wanted), training.patience)
     if training.keeps_best:
         log.warning("The best epoch was %d, of at most %d.", best.number, epochs)
     origin = {"fitted_to_trunk": digest(trunk_part).hex()}
     model = OwnModel(alone, secret, studies.findings, network, best.own_part, origin)
     return model, own_statistics.in_place(trunk_part, best.statistics), best.scores[_SITE]
+
+
+@contextlib.contextmanager
+def _thawed(network: BuiltNetwork) -> Iterator[None]:
+    """Has the frozen layers of the bottom and the head trained, unless they are pretrained.
+
+    In a job with `[start]`, those had an earlier run's weights. Here they would stay random.
+    """
+    setting = dataclasses.replace(network.setting, key=(network.seed + 1,))
+    others = build_network(network.choice, setting).parts
+    before = {part: part.trained for part in (network.bottom, network.head)}
+    for part, trained in before.items():
+        other = Part(part.name, others[part.name]).initial
+        own = part.attributes  # which names all its weights, and no statistics
+        drawn = (n for n in own.keys() - network.pretrained if not other[n].equal(part.initial[n]))
+        layers = {name.rpartition(".")[0] for name in drawn if name not in trained}
+        part.trained = [n for n in own if n in trained or n.rpartition(".")[0] in layers]
+        if layers:
+            log.warning(
+                "note: the %s's frozen layers are trained, as this hospital does not have the "
+                "weights of `start` for them.",
+                part.name,
+            )
+    head, offsets = network.head, network.offsets
+    biases = (name for name in head.trained if name.endswith(".bias") and name not in offsets)
+    network.offsets = offsets + [n for n in biases if head.initial[n].shape == network.logit_shape]
+    try:
+        yield
+    finally:
+        network.offsets = offsets
+        for part, trained in before.items():
+            part.trained = trained
 
 
 def _train(

@@ -28,6 +28,7 @@ from splitledger.learning.tensors import decode, from_wire
 from splitledger.protocol.models import NonFiniteError
 from splitledger.protocol.steps import digest
 from splitledger.results.about import ONLY_GREY
+from splitledger.results.evaluation.cohort import Cohort
 from splitledger.results.exported import EXTERNAL, NOT_FINITE, ExportedModel, finite_rows
 from splitledger.results.model import TrainedModel
 from splitledger.results.secret_order import in_secret_order
@@ -81,6 +82,7 @@ def _in_table(paths: list[Path], model: Model) -> NewScans:
             "columns as in training, which needs no labels: see docs/how-to/views.md."
         )
     scans = scans_named(str(place.parent), place) if is_table else scans_named(str(place), None)
+    Cohort().refuse_idle_keys(scans)
     if is_table and not isinstance(model, ExportedModel) and model.config.scans:
         scans = _with_columns_of(model.config.scans, scans, place)
         scans = scans.of(model.config.name) if scans.dicomweb else scans

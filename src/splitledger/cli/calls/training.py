@@ -91,7 +91,8 @@ def baseline(
         **keys: As for `train`.
 
     Returns:
-        The validation scores as in a run's report, such as `result["auroc"]["mean"]`.
+        The validation scores as in a run's report, such as `result["auroc"]["mean"]`. With
+        `keep_best`, those of the kept model are in `result["best"]`.
     """
     is_a_folder = job is not None and Path(job).is_dir()
     if is_a_folder and (build or keys):

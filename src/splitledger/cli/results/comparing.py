@@ -76,11 +76,14 @@ def baseline(
             say(f"note: {escaping.one_line(note)}")
         kind: Kind = "pooled" if pooled else "local"
         heir_of = heirs_of(job, source, trunk, inherited_files, say)
-        summary = baselines.train(job, kind, {n: sites[n] for n in names}, heir_of, root, say)
+        report = baselines.train(job, kind, {n: sites[n] for n in names}, heir_of, root, say)
         metric = network_of(job).task.metric
     if as_json:
-        print(json.dumps({metric.lower(): summary}))
+        print(json.dumps(report))
         return
+    summary = report.get("best", report)[metric.lower()]
+    if "best" in report:
+        print("At the best epoch, which `evaluate`, `compare` and `export` use:")
     width = max([13, *map(len, summary["hospitals"])])
     for name, score in summary["hospitals"].items():
         print(f"{name:<{width}} {metric} {score:.3f}")

@@ -2,7 +2,7 @@
 
 The terms are those of a shared evaluation (`evaluation/alliance.py`): the policy must allow it,
 figures have three digits, counts are rounded down to tens, and a finding that rests on few patients
-is left out. Nothing is sent. The file is short plain text, which the hospital reads and passes on.
+is left out. The file is never sent. It is short plain text, which the hospital reads and passes on.
 
 No file has a prediction, so they give the mean over the sites, and no figure over all patients.
 """

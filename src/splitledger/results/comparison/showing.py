@@ -61,9 +61,18 @@ class Comparison(NamedTuple):
             yield from ["", *tables.aligned(self._table(finding))]
         yield ""
         yield from (f'"{n}" {words}' for n, words in _MEANINGS.items() if n in self.differences)
+        yield from self._gaps()
         if any(_is_thin(each) for own in self.differences.values() for each in own.values()):
             yield tables.THIN_MEANS
         yield "The intervals are by patient. They do not show how training runs differ."
+
+    def _gaps(self) -> Iterator[str]:
+        """Names the hospitals that a mean lacks, as it must not pass for that of all."""
+        sites = {name: own for name, own in self.differences.items() if name not in _MEANINGS}
+        for finding in self.findings:
+            has = {name for name, each in self.of(finding).items() if each.value is not None}
+            if MEAN_OF_SITES in has and (lacking := [name for name in sites if name not in has]):
+                yield f"Warning: the means lack {finding} at {', '.join(lacking)}."
 
     def write(self, out: files.Out) -> str:
         """Returns what to say of the files."""

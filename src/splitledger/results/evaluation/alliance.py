@@ -5,15 +5,18 @@ A finding that rests on few patients of any kind is *suppressed*: nothing of it 
 carry no names. A reader gets those from the task, in whose order they stand.
 """
 
+import functools
+import itertools
 import math
 import statistics
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
 import torch
 
 from splitledger.learning.intervals import Estimate, Result
 from splitledger.learning.network.building import BuiltNetwork
+from splitledger.learning.studies import Identity
 from splitledger.protocol.entries import (
     MOST_KINDS,
     ROUNDED_TO,
@@ -26,6 +29,9 @@ from splitledger.protocol.entries import (
 _SHARED_DIGITS = 3  # that are significant
 
 Outline = dict[str, list[str]]  # the findings that a task measures, with the kinds that it counts
+Overlap = Callable[
+    [str, str], float
+]  # the share of their studies that two hospitals have in common
 
 
 class Pooled(NamedTuple):
@@ -78,24 +84,52 @@ def _estimate(shared: SharedFinding) -> Estimate:
     return Estimate(*(from_digits(each, shared.exponent) for each in figures))
 
 
-def pooled(evaluations: list[Evaluation], key: str, outline: Outline) -> dict[str, Pooled]:
-    hospitals = [named(each, key, outline) for each in evaluations]
+def pooled(
+    evaluations: list[Evaluation], key: str, outline: Outline, overlap: Overlap
+) -> dict[str, Pooled]:
+    hospitals = {each.hospital: named(each, key, outline) for each in evaluations}
 
     def of(finding: str) -> Pooled:
-        results = [own[finding] for own in hospitals if finding in own]
-        counts = {kind: sum(r.counts.get(kind, 0) for r in results) for kind in outline[finding]}
-        mean = mean_of(result.figures[key] for result in results)
-        return Pooled(mean, counts, results, len(hospitals) - len(results))
+        results = {name: own[finding] for name, own in hospitals.items() if finding in own}
+        counts, names = dict.fromkeys(outline[finding], 0), [*results]
+        for place, (name, result) in enumerate(results.items()):
+            new = max(0, 1 - sum(overlap(name, earlier) for earlier in names[:place]))
+            for kind in counts:
+                counts[kind] += int(new * result.counts.get(kind, 0)) // ROUNDED_TO * ROUNDED_TO
+        estimates = (result.figures[key] for result in results.values())
+        mean = mean_of(estimates, lambda one, other: overlap(names[one], names[other]))
+        return Pooled(mean, counts, [*results.values()], len(hospitals) - len(results))
 
     return {finding: of(finding) for finding in outline}
 
 
-def mean_of(estimates: Iterable[Estimate]) -> Estimate:
-    """Of independent figures. The margins below add up in squares, and so do those above."""
-    known = [each for each in estimates if each.value is not None]
+def overlap_of(held_out: Mapping[str, list[Identity]]) -> Overlap:
+    """Returns how far two hospitals hold out the same pictures, where both are known."""
+    marks = {name: {m for who in own for m in who.pictures} for name, own in held_out.items()}
+
+    @functools.cache
+    def overlap(one: str, other: str) -> float:
+        if not (marks.get(one) and marks.get(other)):
+            return 0
+        common = sum(not marks[other].isdisjoint(who.pictures) for who in held_out[one])
+        return min(1, common / math.sqrt(len(held_out[one]) * len(held_out[other])))
+
+    return overlap
+
+
+def mean_of(
+    estimates: Iterable[Estimate], alike: Callable[[int, int], float] = lambda *_: 0
+) -> Estimate:
+    """The margins on each side add up in squares, or more if two of the errors are `alike`."""
+    known = {place: each for place, each in enumerate(estimates) if each.value is not None}
     if not known:
         return Estimate(None)
-    values, lows, highs = zip(*known, strict=True)
-    mean, count = statistics.fmean(values), len(known)
-    below, above = math.dist(values, lows), math.dist(values, highs)
-    return Estimate(mean, mean - below / count, mean + above / count)
+    values, lows, highs = zip(*known.values(), strict=True)
+
+    def margin(ends: tuple[float, ...]) -> float:
+        own = {at: abs(end - value) for at, end, value in zip(known, ends, values, strict=True)}
+        both = sum(alike(a, b) * own[a] * own[b] for a, b in itertools.combinations(own, 2))
+        return math.sqrt(math.dist(values, ends) ** 2 + 2 * both) / len(known)
+
+    mean = statistics.fmean(values)
+    return Estimate(mean, mean - margin(lows), mean + margin(highs))

@@ -46,8 +46,8 @@ class Cohort(NamedTuple):
             if getattr(scans, key) not in (getattr(usual, key), getattr(own or usual, key)):
                 raise BadInputError(
                     f"`scans.{key}` would have no effect, because only a job divides and repeats "
-                    "studies. Remove the key. To score the studies that a job has drawn, name its "
-                    "kit or folder in `--record`, and add `--split test`."
+                    "studies. Remove the key. To score the studies that a job has drawn, give "
+                    "`evaluate` its kit or folder as `--record`, and add `--split test`."
                 )
 
     def places(self, origin: str, marks: Marks, unread: Marks = ()) -> list[int]:

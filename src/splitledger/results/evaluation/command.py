@@ -86,7 +86,7 @@ async def of_hospitals(
             own, others = await _share(model, evaluated, is_once)
             shared |= {config.name: own} if own else {}
     everyone = [*shared.values(), *(others if is_a_kit else [])]
-    return _outcome(sites, _table(model.job, model.findings, everyone), shared, out, tell)
+    return _outcome(sites, _table(model.job, model.findings, everyone, sites), shared, out, tell)
 
 
 def of_a_baseline(
@@ -241,12 +241,21 @@ def _first(own: Evaluation, credentials: Path, fewest_patients: int) -> Evaluati
     return own
 
 
-def _table(job: Job, findings: tuple[str, ...], shared: list[Evaluation]) -> tables.Table | None:
+def _table(
+    job: Job,
+    findings: tuple[str, ...],
+    shared: list[Evaluation],
+    sites: Sequence[site.Predicted] = (),
+) -> tables.Table | None:
     if not shared:
         return None
     network = network_of(job, len(findings))
     outline, task = alliance.outline_of(network, findings), network.task
-    return tables.of_the_alliance(task, alliance.pooled(shared, task.metric.lower(), outline))
+    known = alliance.overlap_of({each.hospital: each.identities for each in sites})
+    overlap = (lambda *_: 1.0) if job.data.npz else known  # which scores all on the same studies
+    return tables.of_the_alliance(
+        task, alliance.pooled(shared, task.metric.lower(), outline, overlap)
+    )
 
 
 def _of_all(out: Out) -> Path:

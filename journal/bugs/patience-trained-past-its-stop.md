@@ -1,0 +1,14 @@
+# `patience` trained far past its stop
+
+**How it showed.** An independent test of a study saw it once. With `patience = 2`, a run that was due to stop after epoch 7 trained 11.4 epochs, and
+chose epoch 11.
+
+**Cause.** A hospital trained on until it owed `patience` + 3 scores, and the log chose among all scored epochs. So the delay of the scores chose the
+model.
+
+**Fix.** From rules 5, epochs after the one at which the patience ran out do not count, as in a baseline. A hospital waits once it owes three.
+
+**Test.** `tests/protocol/test_epochs.py`: `test_an_epoch_that_only_late_scores_let_be_trained_is_not_the_best`. The simulator's own reading of the
+log follows the new rule, and `tests/evaluation/test_calls.py` expects the best of the epochs that count.
+
+**Cost.** With `patience`, training waits sooner for scores that take longer than an epoch.
