@@ -341,13 +341,15 @@ def test_a_failed_search_is_never_a_missing_study(tmp_path, relay, reply, kind, 
     with pytest.raises(kind, match=words) as raised:
         Site(tmp_path, relay.address, skip_missing_files=True).open()
     assert is_passing(raised.value) == (kind is UnansweredError)
-    assert PASSWORD not in str(raised.value) and len(relay.asked) <= 4
+    # A 500 may be one study's fault, so a list, that study and five others are asked for.
+    assert PASSWORD not in str(raised.value) and len(relay.asked) <= (10 if reply[0] == 500 else 4)
 
 
 @pytest.mark.parametrize(
     ("reply", "words"),
     [
-        (lambda relay, path: Reply(404), "the PACS no longer has it"),
+        (lambda relay, path: Reply(404), r"the PACS refuses to send it \(HTTP 404\)"),
+        (lambda relay, path: Reply(500), r"the PACS fails to send it \(HTTP 500\)"),
         (lambda relay, path: Reply(403), r"the PACS refuses to send it \(HTTP 403\)"),
         (
             lambda relay, path: relay.forward(path.replace("1000007", "1000008")),
@@ -399,7 +401,7 @@ def test_a_job_that_has_joined_needs_the_pacs_only_for_what_it_lacks(tmp_path, r
     batch = site.studies.training(np.arange(4)).scans
     site.write(map(image, [998, *STUDIES, 999]))
     relay.change, relay.asked = lambda path: Reply(503), []
-    assert site.open().digest == first.digest and not relay.asked
+    assert site.open().digest == first.digest and len(relay.asked) == 3 and not relay.fetches
 
     for path in tmp_path.glob("cache/*/*"):
         path.write_bytes(path.read_bytes()[:-1])

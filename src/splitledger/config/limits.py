@@ -24,7 +24,7 @@ _EXAMPLES = 'Write each span like "Mon-Fri 19:00-06:00", "Sat,Sun" or "22:00-05:
 
 class Limits(Section, frozen=True, kw_only=True):
     mbit_s: Annotated[float, Meta(ge=1, le=1e6)] | None = None
-    """The most that the hospital sends, and the most that it receives, in Mbit/s. At least 1."""
+    """The most that the hospital sends to the alliance, and receives, in Mbit/s. At least 1."""
 
     hours: tuple[str, ...] | None = None
     """When the hospital works, such as `["Mon-Fri 19:00-06:00", "Sat,Sun"]`. The default is

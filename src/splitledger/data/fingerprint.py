@@ -111,9 +111,8 @@ class Fingerprint:
         self._is_followed = self._may_recompute = False
         self._census: Census | None = None  # unless the job protects labels
         self._census_path = path.with_name(f"{path.stem}-census")
-        self._note = path.with_name(f"{path.stem}-saved")  # or the two would share a draft
-        with contextlib.suppress(OSError, msgspec.DecodeError):
-            self.require_unread(msgspec.json.decode(self._note.read_bytes(), type=Batches))
+        self._note = _note_beside(path)
+        self.require_unread(_noted_beside(path))
 
     def _first_order(self) -> Indices | None:
         """Returns `Studies.order` as the job began, since a corrected picture has another mark."""
@@ -157,7 +156,9 @@ class Fingerprint:
     def fix_the_list(self) -> None:
         """Is called before the hospital first asks to join, and whenever it has joined."""
         path = self._path.with_name(manifest.NAME)
-        if not (self.is_listed and path.exists()):
+        # A PACS's rows are matched to their images by the manifest, so it follows those too.
+        is_old = self.own.is_in_a_pacs and self.manifest() != self._manifest
+        if is_old or not (self.is_listed and path.exists()):
             manifest.write_record(path, listed := self.manifest())
             self._manifest, self.is_listed = listed, True
 
@@ -370,6 +371,29 @@ def census_in(
     pictures = [own.known[study.name].pixels if study else at.to_bytes(8) for at, study in places]
     labels = np.stack([study.labels if study else nothing for _, study in places])
     return census_of(pictures, labels, earlier, changed, own.order() if order is None else order)
+
+
+def places_known_as_read(
+    path: Path, listed: Manifest, shuffling: Callable[[Indices | None], SampleOrder]
+) -> frozenset[int]:
+    """Returns the places that the note beside this fingerprint shows to be trained on."""
+    places_in = shuffling(np.array(listed.order, np.intp) if listed.order else None).places_in
+    read = set[int]()
+    for batch in _every(_noted_beside(path)):
+        if len(read) == len(listed.training):
+            break
+        read.update(places_in(batch).tolist())
+    return frozenset(read)
+
+
+def _note_beside(path: Path) -> Path:
+    return path.with_name(f"{path.stem}-saved")  # or the two would share a draft
+
+
+def _noted_beside(path: Path) -> Batches:
+    with contextlib.suppress(OSError, msgspec.DecodeError):
+        return msgspec.json.decode(_note_beside(path).read_bytes(), type=Batches)
+    return Batches(0)
 
 
 def forget_names(path: Path, places: frozenset[int]) -> list[_Place]:

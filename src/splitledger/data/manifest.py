@@ -34,6 +34,7 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
     patients: tuple[bytes, ...]  # every ID that it has for its patient
     picture: bytes = b""  # with the next, as the fingerprint had them, if it is trained on
     labels: bytes = b""
+    images: bytes = b""  # `Archived.marks` of its views
 
     def is_of(self, marks: Set[bytes]) -> bool:
         """Returns whether it has one of these IDs or files."""
@@ -66,6 +67,7 @@ class Fixed(NamedTuple):
     scans: frozenset[Scan] = frozenset()  # that were found to be theirs, whatever IDs those have
     folder: Path | None = None  # of the lists that name them
     lists: frozenset[str] = frozenset()  # which it had
+    read: frozenset[int] = frozenset()  # places that saved steps are known to have read, of a PACS
 
     def marks(self, only: Set[bytes] | None = None) -> frozenset[bytes]:
         """Returns the IDs and the files of the dropped patients, or of `only` some."""

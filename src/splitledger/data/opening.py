@@ -166,6 +166,14 @@ def _held(job: Job, name: str, past: Past, kept: Path, may_rebuild: bool = False
             whole = past._replace(fixed=past.fixed._replace(keeps_pending=True))
             if (found := _held(job, name, whole, kept)).pending.isdisjoint(found.changes):
                 return found
+    if job.scans and job.scans.dicomweb and (listed := past.fixed.manifest):
+        from splitledger.data.fingerprint import places_known_as_read
+        from splitledger.learning.orders import SampleOrder
+
+        as_listed = job.counting({name: len(listed.training)})
+        order = functools.partial(SampleOrder, as_listed, name, past.secret)
+        read = places_known_as_read(kept, listed, order)
+        past = past._replace(fixed=past.fixed._replace(read=read))
     return fingerprint_of(job, name, past, kept, open_own(job, name, past, is_watched=True))
 
 

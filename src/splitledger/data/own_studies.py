@@ -33,12 +33,13 @@ from splitledger.data.copies import Copies
 from splitledger.data.decoders import attempt, from_decoders, raise_if_passing, why
 from splitledger.data.manifest import Entry, Manifest
 from splitledger.data.own_splits import OwnSplits
+from splitledger.data.pacs_images import UNSENT
 from splitledger.data.repeatable import require_repeatable
 from splitledger.data.selection import Selection
 from splitledger.data.sides import Past, Sides
 from splitledger.data.study import Study
 from splitledger.data.wanted import Wanted
-from splitledger.errors import BadInputError, DroppedError, FatalError
+from splitledger.errors import BadInputError, DroppedError, FatalError, UnansweredError
 from splitledger.learning import draws
 from splitledger.learning.orders import by_marks
 from splitledger.learning.studies import Batch, Floats, Identity, Indices, Studies
@@ -48,6 +49,7 @@ log = logging.getLogger(__name__)
 
 _SAY_EVERY_S = 10
 _MOST_PROBLEMS_LISTED = 100
+_RESTORE = "Ask the PACS's administrator to restore it."
 _TRAINS_ON = "To refuse this job would tell the operator something about the labels."
 _AS_UNKNOWN = (
     "So each label that is not understood counts as unknown, in training and in the scores."
@@ -89,7 +91,7 @@ class OwnStudies:
         if may_have_own and (window := common_window.of(scans, listing, own)):
             scans = replace(scans, window=window)
             listing = sources.list_studies(scans, hospital, wanted, selection)
-        self._scans, self.window = scans, scans.window
+        self._scans, self.window, self.is_in_a_pacs = scans, scans.window, bool(scans.dicomweb)
         self.origin, self.names = listing.origin, listing.names
         self._is_watched, self._doubts = is_watched, list[str]()
         try:
@@ -169,7 +171,8 @@ class OwnStudies:
             scans = (self.known[view.name] for view in study.views if view.name in self.known)
             files = tuple(filter(None, (scan.file for scan in scans)))
             rows = selection.marks_of_rows(listing.rows[study.name])
-            return Entry(rows, files, selection.patients_of(study, self.known), *content)
+            found = Entry(rows, files, selection.patients_of(study, self.known), *content)
+            return replace(found, images=b"".join(view.images for view in study.views))
 
         trained = {study.name for study in self.training}
         listed = (
@@ -224,6 +227,8 @@ class OwnStudies:
         if not problems and wanted.arithmetic >= 2 and wanted.shape[0] == channels.COLOURS:
             problems += channels.lacking({s.name: s.has_separate_channels() for s in views})
         if problems:
+            if selection.is_fixed:
+                self._wait_if_unsent(problems)
             heading = f"{len(problems):,} of {self._hospital}'s studies cannot be used."
             raise BadInputError(
                 "\n  ".join([f"{self.origin}: {heading}", *some_of(problems, scans)])
@@ -232,6 +237,14 @@ class OwnStudies:
             raise BadInputError(nameless)
         unread = [*listing.unread_rows, *(row for rows in left_out.values() for row in rows)]
         return listing._replace(studies=self._listed, unread_rows=unread)
+
+    def _wait_if_unsent(self, problems: list[str]) -> None:
+        """A job outlasts the repair of studies that the PACS still lists."""
+        if all(UNSENT in each for each in problems):
+            for each in some_of(problems, self._scans):
+                log.warning("%s: %s", self.origin, each.replace(UNSENT, _RESTORE))
+            words = f"The PACS fails to send {len(problems):,} of the studies, which the log names."
+            raise UnansweredError(words)
 
     def turn_to_the_test(self) -> None:
         """Reads the test studies, which then take the place of the held-out ones."""
@@ -470,6 +483,7 @@ class OwnStudies:
             stamp, scan = study.stamp() if study.stamp else b"", study.decode()
         except Exception as error:
             raise_if_passing(error)
+            self._wait_if_unsent([f"{study.name}: {error}"])
             problem = f"can no longer be read ({why(error)})"
         else:
             if digest(scan.tobytes()) == known.digest:

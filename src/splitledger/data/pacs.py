@@ -1,16 +1,18 @@
 """Finds the scan that a cell of the table names in a PACS, as `scan_folder.py` does in a folder.
 
-What a search finds for a row is *noted* in the cache, beside the decoded scans. A job that has
-fixed its list goes by those notes, so it starts and trains while the PACS is down. Anything else
-searches again, so that a new job sees what has been deleted or merged. No original is ever kept.
+What a search finds for a row is *noted* in the cache, beside the decoded scans. A job goes by those
+notes for the studies that it has trained on, which may not change. It searches again for the
+others, which may have been corrected, and takes their notes only if the PACS is down. Anything else
+always searches, so that a new job sees what has been deleted or merged. No original is ever kept.
 """
 
 import contextlib
 import functools
+import itertools
 import logging
 import re
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from importlib.util import find_spec
 from pathlib import Path
@@ -27,15 +29,18 @@ from splitledger.data.pacs_images import (
     INSTANCE,
     SERIES,
     STUDY,
+    WITNESSES,
     Archived,
     Image,
     digest_of,
     listed_among,
+    of_one_patient,
     wanted_among,
 )
 from splitledger.data.selection import Selection
 from splitledger.data.sheets import Sheet
-from splitledger.errors import BadInputError, SourceError
+from splitledger.errors import BadInputError, SourceError, UnansweredError
+from splitledger.protocol.steps import digest
 
 log = logging.getLogger(__name__)
 
@@ -46,6 +51,7 @@ _ACCESSION = re.compile(r"[^*?,\\\x00-\x1f]{1,64}")  # as those marks would wide
 _TOGETHER = 25  # UIDs in one request, which then has under the 2,048 bytes that some servers take
 _SEARCHES_AT_ONCE = 4
 _SAY_EVERY_S = 10
+_NO_CHANCE = 10  # patients with the same ID in the table and in the PACS, which no pseudonyms have
 
 
 class Located(NamedTuple):
@@ -80,6 +86,10 @@ class Pacs:
         require_wanted = functools.partial(drops.require_no_other, selection.fixed)
         self._cache = Cache(scans.cache, require_wanted) if scans.cache else None
         self._images: dict[str, list[Image]] = {"": []}  # to a PACS, an empty cell means any
+        self._unsent: dict[str, str] = {}  # the problems of the rows that the PACS fails on
+        self._in_table: dict[str, list[str]] = {}  # the patients of each name's rows
+        self._has_the_same_ids = False  # as the table, which may have pseudonyms instead
+        self._witnesses: tuple[Image, ...] = ()
 
     @property
     def absence(self) -> str:
@@ -92,38 +102,96 @@ class Pacs:
         """Returns the scan, if it is there. Raises `ValueError` if that cannot be told."""
         if name not in self._images:
             self._require_well_formed(name)
-            self.look_up([name])
+            self._search_for([name])
+        if name in self._unsent:
+            raise ValueError(self._unsent[name])
         scan = self._scan_of(name)
-        return Located(name, Archived(self._address, scan)) if scan else None
+        return Located(name, Archived(self._address, scan, self._witnesses)) if scan else None
 
-    def look_up(self, names: Iterable[str]) -> None:
-        """Spares `find` a request for each of these."""
-        lacking = []
-        for name in dict.fromkeys(name for name in names if name not in self._images):
+    def look_up(self, in_table: Mapping[str, list[str]]) -> None:
+        """Spares `find` a request for each of these names, which come with their rows' patients."""
+        self._in_table = {name: [*filter(None, ids)] for name, ids in in_table.items()}
+        self._search_for([*in_table])
+        rows = [(ids[0], self._images.get(name)) for name, ids in self._in_table.items() if ids]
+        told = [(own, {e.patient for e in images}) for own, images in rows if images]
+        agreed = [own for own, ids in told if any(patients.may_be_one(own, e) for e in ids)]
+        self._has_the_same_ids = 2 * len(agreed) >= len(told) or len({*agreed}) >= _NO_CHANCE
+        scans = (self._scan_if_sure(name) for name in _shuffled(self._images))
+        firsts = (scan[0] for scan in scans if scan and not self._is_dropped(scan))
+        self._witnesses = tuple(itertools.islice(firsts, WITNESSES))
+
+    def _search_for(self, names: list[str]) -> None:
+        lacking, noted = [], dict[str, list[Image]]()
+        for name in (name for name in names if name not in self._images):
             with contextlib.suppress(ValueError):  # which `find` raises again
                 self._require_well_formed(name)
-                if (noted := self._noted(name)) is None and self._may_ask:
+                if (note := self._noted(name)) is None and self._may_ask:
                     lacking.append(name)
+                elif note and self._may_ask and self._selection.may_be_corrected(name):
+                    noted[name] = note
                 else:
-                    self._images[name] = noted or []
-        said_s = time.monotonic()
-        for done, (name, images) in enumerate(self._searched(lacking) if lacking else ()):
-            self._images[name] = images
+                    self._images[name] = note or []
+        for name, found in self._searched(lacking, names):
+            self._take(name, found)
+        self._images |= noted
+        for name, found in self._renewed([*noted], names).items():
+            if found != noted[name] and not isinstance(found, str):
+                self._take(name, found)
+
+    def _renewed(self, names: list[str], others: list[str]) -> dict[str, list[Image] | str]:
+        try:
+            found = dict(self._searched(names, others, is_hurried=True))
+        except (UnansweredError, SourceError) as error:
+            found, cause = {}, str(error)
+        else:
+            if len(names) < 2 or any(found.values()):
+                return found
+            cause = f"The PACS at {self._address} lists none of the held-out studies."
+        log.warning("Warning: %s So the studies are read as it had them before.", cause)
+        return {}
+
+    def _take(self, name: str, found: list[Image] | str) -> None:
+        if isinstance(found, str):
+            self._images[name], self._unsent[name] = [], found
+        else:
+            self._images[name] = found
             self._note(name)
-            if time.monotonic() - said_s > _SAY_EVERY_S:
-                said_s = time.monotonic()
-                log.warning("looked up %d of %d rows in the PACS", done, len(lacking))
 
     def _scan_of(self, name: str) -> tuple[Image, ...]:
-        images = self._images[name]
-        return listed_among(images, self._selection.files_of_row(name)) or wanted_among(images)
+        """A job keeps the scan that it has listed, also if the PACS merges its patient's IDs."""
+        images, in_table = self._images[name], self._in_table.get(name, [])
+        if listed := listed_among(images, *self._selection.files_of_row(name)):
+            return listed
+        scan = wanted_among(of_one_patient(images, next(iter(in_table), "")))
+        theirs = scan[0].patient if scan and self._has_the_same_ids else ""
+        for ours in in_table if patients.digest_in(NEWEST.arithmetic, theirs) else ():
+            if not patients.may_be_one(ours, theirs):
+                raise ValueError(
+                    f"its patient is {ours!r} in the table, and {theirs!r} in the PACS. Correct "
+                    f"the row's patient or its {self._keyword}, or remove the row."
+                )
+        return scan
+
+    def _scan_if_sure(self, name: str) -> tuple[Image, ...]:
+        with contextlib.suppress(ValueError):
+            return self._scan_of(name)
+        return ()
+
+    def _is_dropped(self, images: Iterable[Image]) -> bool:
+        dropped = self._selection.patients
+        whose = self._selection.marks_of({each.patient for each in images} if dropped else ())
+        return not dropped.isdisjoint(whose)
 
     def _require_well_formed(self, name: str) -> None:
         patients.require_whole(name, "study")
         if not (_ACCESSION if self._keyword == ACCESSION else _UID).fullmatch(name):
             raise ValueError(f"that is no {self._keyword}. Write one, exactly as the PACS has it.")
 
-    def _searched(self, names: list[str]) -> Iterator[tuple[str, list[Image]]]:
+    def _searched(
+        self, names: list[str], others: list[str], is_hurried: bool = False
+    ) -> Iterator[tuple[str, list[Image] | str]]:
+        if not names:
+            return
         if not find_spec("dicomweb_client"):
             raise SourceError(
                 "`scans.dicomweb` needs dicomweb-client, which is not installed. Run `pip install "
@@ -131,12 +199,18 @@ class Pacs:
             )
         from splitledger.data.pacs_search import Search
 
-        search = Search(self._address, self._keyword, self._only)
+        well_formed = filter((_ACCESSION if self._keyword == ACCESSION else _UID).fullmatch, others)
+        some, has_worked = _shuffled(well_formed)[:_TOGETHER], self._selection.is_fixed
+        search = Search(self._address, self._keyword, self._only, some, has_worked, is_hurried)
         first, *rest = (names[at : at + _TOGETHER] for at in range(0, len(names), _TOGETHER))
         yield from search.images_of(first).items()  # alone, or a wrong password could lock us out
+        said_s = time.monotonic()
         with ThreadPoolExecutor(_SEARCHES_AT_ONCE) as pool:
-            for found in pool.map(search.images_of, rest):
+            for done, found in enumerate(pool.map(search.images_of, rest), 1):
                 yield from found.items()
+                if time.monotonic() - said_s > _SAY_EVERY_S:
+                    said_s = time.monotonic()
+                    log.warning("looked up %d of %d rows in the PACS", done * _TOGETHER, len(names))
 
     def _noted(self, name: str) -> list[Image] | None:
         """Returns the row's note, if that can take the place of a search."""
@@ -146,19 +220,17 @@ class Pacs:
         if (note := self._cache.note(self._key(name))) is None:
             return None
         images = msgspec.msgpack.decode(note, type=list[Image])
-        if listed := selection.files_of_row(name):
-            return images if listed_among(images, listed) else None
+        files, marks = selection.files_of_row(name)
+        if files:
+            is_corrected = images and selection.may_be_corrected(name)
+            return images if is_corrected or listed_among(images, files, marks) else None
         return None if selection.reads_the_test else images  # of a row that the job does not read
 
     def _note(self, name: str) -> None:
         """The note is marked as its decoded scan is, so a drop deletes the two together."""
-        images, dropped = self._images[name], self._selection.patients
-        whose = self._selection.marks_of({each.patient for each in images} if dropped else ())
-        if not (self._cache and self._may_note and dropped.isdisjoint(whose)):
+        if not (self._cache and self._may_note) or self._is_dropped(images := self._images[name]):
             return
-        scan = tuple[Image, ...]()
-        with contextlib.suppress(ValueError):
-            scan = self._scan_of(name)
+        scan = self._scan_if_sure(name)
         patient = next((each.patient for each in scan or images), "")
         marks = patients.digest_in(NEWEST.arithmetic, patient), digest_of(scan) if scan else None
         with contextlib.suppress(BadInputError):  # a full disk must cost only time
@@ -166,3 +238,8 @@ class Pacs:
 
     def _key(self, name: str) -> str:
         return f"{self._address} {self._keyword} {name}"
+
+
+def _shuffled(names: Iterable[str]) -> list[str]:
+    """Neighbours in a table may lie on one damaged disk."""
+    return sorted(names, key=lambda name: digest(name.encode()))

@@ -88,6 +88,15 @@ def alike(given: str) -> tuple[bytes | None, bytes | None, bytes | None]:
     return digest(forms[0].encode()), digest(forms[1].encode()), number
 
 
+def may_be_one(first: str, second: str) -> bool:
+    """Returns whether two IDs differ at most as `alike` allows, or by a prefix that one lacks."""
+    (*ours, our_number), (*theirs, their_number) = alike(first), alike(second)
+    if not (ours[0] and theirs[0]):
+        return False
+    ours, theirs = [*filter(None, ours), digest_of(first)], [*theirs, digest_of(second)]
+    return any(e in theirs for e in (*ours, our_number) if e) or their_number in ours
+
+
 def padded_digests(given: str) -> Iterator[bytes]:
     """Yields `digest_as_spelt` for each number of leading zeros that the ID may have had."""
     if found := re.fullmatch(r"(\D*)(\d+)", _standard(given)):

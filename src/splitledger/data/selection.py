@@ -100,13 +100,24 @@ class Selection:
     def is_fixed(self) -> bool:
         return self._manifest is not None
 
-    def files_of_row(self, file: str) -> frozenset[bytes]:
-        """Returns the digests of what the job has read for this row's study."""
-        return frozenset(self._files.get(self._mark(file), ()) if self._manifest else ())
+    def files_of_row(self, file: str) -> tuple[frozenset[bytes], bytes]:
+        """Returns the digests of what the job has read for this row's study, and of its images."""
+        entry = self._entries.get(self._mark(file)) if self._manifest else None
+        return (frozenset(entry.files), entry.images) if entry else (frozenset(), b"")
+
+    def may_be_corrected(self, file: str) -> bool:
+        """Returns whether the job reads this row's study, and may not have trained on it yet."""
+        return bool(self.files_of_row(file)[0]) and self._mark(file) not in self._trained_rows
 
     @functools.cached_property
-    def _files(self) -> dict[bytes, tuple[bytes, ...]]:
-        return {row: entry.files for entry in self._listed for row in entry.rows}
+    def _entries(self) -> dict[bytes, Entry]:
+        return {row: entry for entry in self._listed for row in entry.rows}
+
+    @functools.cached_property
+    def _trained_rows(self) -> set[bytes]:
+        places = enumerate(self._manifest.training if self._manifest else ())
+        read = self.fixed.read | self.pending  # a dropped study is kept only for its saved steps
+        return {row for place, entry in places if place in read for row in entry.rows}
 
     def has_dropped_row(self, file: str) -> bool:
         return bool(self._dropped_rows) and self._mark(file) in self._dropped_rows

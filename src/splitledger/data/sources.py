@@ -233,14 +233,18 @@ def _look_up(table: Table, wanted: Wanted, selection: Selection, pacs: Pacs) -> 
 
     # An unchosen row may show that a patient is in two splits, or may have its study's labels.
     needs_all = table.splits.headings or wanted.packing.views > 1
-    chosen = (row[table.file_column] for _, row in table.rows)
-    pacs.look_up(asked := dict.fromkeys(table.files if needs_all else chosen))
+    asked: dict[str, list[str]] = {name: [] for name in table.files if needs_all}
+    for _, row in table.rows:
+        ids = asked.setdefault(row[table.file_column], [])
+        with contextlib.suppress(ValueError):  # which is raised again if the row is read
+            ids.append(table.patient(row, "")[0])
+    pacs.look_up(asked)
     if selection.patients:
         table.forget(is_dropped)
 
 
 def _identity(found: Found | Located, folder: ScanFolder) -> object:
-    return folder.identity(found) if isinstance(found, Found) else found.path
+    return folder.identity(found) if isinstance(found, Found) else found.path.images
 
 
 def _is_marked_test(row: Row, table: Table) -> bool:
@@ -377,6 +381,7 @@ def _study_in(
         bare_range=functools.partial(images.bare_range, path),
         subgroups=tuple(row[column] for column in table.subgroup_columns),
         variables=table.variables(row),
+        images=path.marks if isinstance(path, Archived) else b"",
     )
 
 

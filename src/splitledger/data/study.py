@@ -32,6 +32,7 @@ class Study(NamedTuple):
     as_listed: bytes | None = None  # the digest that decoding an item must give again
     bare_range: Decode = lambda: np.empty(0, np.float32)  # see `images.bare_range`
     repeats: int = 0  # how many rows only repeat one of its own: see `repeats.py`
+    images: bytes = b""  # `Archived.marks`
 
     @property
     def is_held_out(self) -> bool | None:

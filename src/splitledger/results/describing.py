@@ -17,6 +17,7 @@ from splitledger.config.scans import SPLITS, Scans
 from splitledger.data import answers, drops, patients, repeats, sources, variables
 from splitledger.data.marked_splits import MarkedSplits
 from splitledger.data.own_studies import require_understood, some_of
+from splitledger.data.pacs_images import UNSENT
 from splitledger.data.selection import mark_of_patient
 from splitledger.data.study import Study
 from splitledger.data.tables import YES_OR_NO
@@ -99,12 +100,16 @@ def require_labels_understood(job: Job, name: str, scans: Scans | None) -> None:
     """Refuses a protected job, before it is approved, for what its node could not refuse later."""
     if job.privacy.label_epsilon is None or not (job.data.findings and scans and scans.folder):
         return
-    refusals = []
+    refusals, failures = [], list[str]()
     for task in Findings(), _ANY_NUMBERS:
         try:
             listing = sources.list_folder(scans.of(name), wanted := _wanted(job, task))
-        except (BadInputError, OSError):
-            continue  # no label has caused that, so the node may refuse it
+        except BadInputError as error:
+            failures.append(str(error))
+            continue
+        if unsent := [each for each in listing.problems if UNSENT in each]:
+            failures.append(f"{listing.origin}: {unsent[0]}")
+            break
         try:
             require_understood(listing, scans)
         except BadInputError as refusal:
@@ -116,6 +121,7 @@ def require_labels_understood(job: Job, name: str, scans: Scans | None) -> None:
             return
     if refusals:
         raise refusals[0]
+    raise BadInputError(f"The job is not approved, as its labels cannot be checked. {failures[0]}")
 
 
 def _wanted(job: Job, task: Task) -> Wanted:
