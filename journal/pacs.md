@@ -22,7 +22,7 @@ A note is an entry of the cache with its scan's marks. So `drop` deletes it with
 
 ## When the PACS is asked
 
-To trust the notes for ever would let a new job train on a study that has been deleted, or split a patient whose two IDs have been merged. To ask at every start
+[This has since changed](pacs-faults.md) for the rows that may be corrected. To trust the notes for ever would let a new job train on a study that has been deleted, or split a patient whose two IDs have been merged. To ask at every start
 would make a running job depend on the PACS. So **a job that has [fixed its list](fixed-lists.md) goes by the notes, and anything else searches again.**
 
 A study may gain a series after a job has listed it, as when another program adds its results. The row would then be ambiguous. So the digest of a scan's "file" is

@@ -239,7 +239,7 @@ def test_a_bad_row_is_named(tmp_path, relay, keyword, cell, words) -> None:
         table.write(f"{cell},1\n")
     [problem] = (listing := site.listing()).problems
     assert problem.startswith("line 32") and words in problem and len(listing.studies) == 30
-    assert not any("patients" in path or "%2A" in path for path in relay.asked)
+    assert not any("patients" in path or "%2A" in path or "*" in path for path in relay.asked)
 
 
 def test_only_a_heading_says_what_a_column_has(tmp_path, relay) -> None:

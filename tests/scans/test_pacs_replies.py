@@ -73,7 +73,7 @@ def test_a_row_of_another_patient_is_named_unless_all_have_pseudonyms(tmp_path, 
 
 
 def test_any_accession_number_finds_its_own_study(tmp_path, orthanc, relay):
-    numbers = "2024/7", "2024-7", "b-1", "B-1", "CT 7", "CT#7", "CT+7", "R&D:7", "5%7", "Ä7"
+    numbers = "2024/7", "2024-7", "b-1", "B-1", "CT 7", "CT#7", "CT+7", "R&D:7", "5%7", "RÖ2407"
     own = [image(610 + n, SpecificCharacterSet="ISO_IR 100") for n in range(len(numbers))]
     for each, number in zip(own, numbers, strict=True):
         each.AccessionNumber = number

@@ -45,7 +45,7 @@ _BUSY = 202, 408, 425, 429, 503, 504
 _TOO_MUCH = 400, 413, 416, 422
 _PIXELS = "PixelData", "FloatPixelData", "DoubleFloatPixelData"
 _UNDEFINED_LENGTH = 0xFFFFFFFF
-_NEEDLESSLY_ESCAPED = re.compile(r"%(2F|3F|3A|40)")  # which Orthanc would take literally
+_NEEDLESSLY_ESCAPED = re.compile(r"%(2A|2F|3A|3F|40)")  # which Orthanc would take literally
 _CUT = "its reply is incomplete"
 _CHECK_ADDRESS = "Set `scans.dicomweb` to the address that comes before `/studies`."
 

@@ -24,7 +24,8 @@ from splitledger.errors import SourceError, UnansweredError
 
 _UIDS = STUDY, SERIES, INSTANCE
 _FITS_A_PATH = re.compile(r"[\w-]+(\.[\w-]+)*", re.ASCII)
-_ESCAPED = re.compile(r"[^\w.~/:@-]", re.ASCII)  # in a search, where Orthanc does not decode it
+_ESCAPED = re.compile(r"[^\w.~/:@-]", re.ASCII)  # in a search
+_FEWEST_SURE = 4  # characters beside a `*`, or it would match much of the archive
 
 _Scope = tuple[str, ...]  # the UIDs of a study, and then perhaps of a series and an image
 _Within = defaultdict[_Scope, dict[_Scope, Answer]]  # the objects of each scope, by their UIDs
@@ -131,7 +132,7 @@ class Search:
         """Returns what the PACS has under a name, which is mostly one study, series or image."""
         # An accession number may have several studies, so it has no known most.
         asked, most = (self._level, self._keyword), None if self._keyword == ACCESSION else 1
-        for value in (tries := [*dict.fromkeys([name, _ESCAPED.sub("?", name)])]):
+        for value in (tries := [*dict.fromkeys([name, _as_pattern(name)])]):
             try:
                 found = self._pages(*asked, [value], most)
             except _UnheededError:
@@ -177,7 +178,8 @@ class Search:
         """Reads until it has the `most` that there can be, or until a page brings nothing new."""
         further = [level.counter, "PatientID"] if level.counter else self._needed
         fields = [*dict.fromkeys([keyword, *_UIDS[: level.depth], *further])]
-        asked = re.compile("|".join(re.escape(each).replace(r"\?", ".") for each in values), re.I)
+        patterns = (re.escape(e).replace(r"\?", ".").replace(r"\*", ".*") for e in values)
+        asked = re.compile("|".join(patterns), re.IGNORECASE)
         found, offset = dict[tuple[_Scope, str], Answer](), 0
         while most is None or len(found) < most:
             page = self._client.search(level.name, keyword, values, fields, offset, is_optional)
@@ -241,6 +243,12 @@ class Search:
         if not all(map(_FITS_A_PATH.fullmatch, uids)):
             raise self._client.not_dicomweb("a reply lacks a UID, or has a malformed one")
         return uids
+
+
+def _as_pattern(name: str) -> str:
+    """Returns it with wildcards for what Orthanc does not decode, or leaves out of its index."""
+    pattern = _ESCAPED.sub(lambda found: "?" if found[0].isascii() else "*", name)
+    return name if "*" in pattern and sum(map(str.isalnum, pattern)) < _FEWEST_SURE else pattern
 
 
 def _tag(keyword: str) -> str:
