@@ -1,6 +1,9 @@
 """A console that stays open goes on seeing, whichever job runs and wherever its servers listen."""
 
+import base64
+import gzip
 import json
+import re
 import subprocess
 import time
 from pathlib import Path
@@ -45,6 +48,10 @@ def test_the_console_is_not_green_while_a_later_job_is_dead(tmp_path: Path) -> N
         wait_until(lambda: "No trunk server answers" in said(link))
         assert (shown(link)["job"], shown(link)["phase"]) == ("two", "training")
         assert values(get(link, "metrics")[1], "splitledger_trunk_ready") == [0, 0]
+        splitledger("console", kits.root, "--html", page := tmp_path / "page.html")
+        packed = re.findall(r'id="record/overview">([^<]+)', page.read_text())[0]
+        saved = json.loads(gzip.decompress(base64.b64decode(packed)))
+        assert saved["job"] == "two" and any(each["is_urgent"] for each in saved["notices"])
 
 
 def test_each_job_that_runs_side_by_side_has_its_metrics(tmp_path: Path) -> None:

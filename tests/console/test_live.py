@@ -78,6 +78,11 @@ def test_an_operator_watches_nodes_fail(page: Page, tmp_path: Path) -> None:
             expect(page.locator("#members")).to_contain_text("leader")
             expect(page.locator("#figures")).to_contain_text("Disk free")
             expect(page.locator("#losses")).to_contain_text("never leave")
+            page.evaluate("sessionStorage.setItem('token', 'replaced')")
+            expect(page.locator("#door")).to_be_visible()
+            expect(page.locator("header")).not_to_contain_text("as of")
+            page.fill("#token", link.split("=")[1])
+            page.press("#token", "Enter")
 
             strikes.arm("hospital.uploaded")  # it stops under a lease, so that a step is refused
             wait_until(lambda: strikes.struck("hospital.uploaded"))

@@ -253,7 +253,8 @@ def test_a_hospital_outside_its_hours_is_no_fault_until_it_is_late(tmp_path: Pat
 def test_the_page_says_what_limits_the_job_while_it_trains(tmp_path: Path, page: Page) -> None:
     run = MadeUp(JOB, tmp_path)
     run.save("hospital-0")
-    run.times = {"hospital-2": StepTimes(10, {"link": 8.4, "passes": 1.6}, 40)}
+    run.times = dict.fromkeys(JOB.hospitals, StepTimes(10, {"passes": 1.6}, 40))
+    run.times["hospital-2"] = StepTimes(10, {"link": 8.4, "passes": 1.6}, 40)
     run.look()
     page.goto(run.write_page(tmp_path / "page.html"))
     expect(page.locator("#limited")).to_contain_text(

@@ -118,6 +118,6 @@ def test_the_terminal_tells_the_same_time(monkeypatch: pytest.MonkeyPatch) -> No
         return meter.headline()
 
     lines = [headline(20 * second, second) for second in range(1, 11)]
-    assert lines[-1].endswith("21.0 steps/s, 0:09:50 left at the pace of slow")
+    assert lines[-1].endswith("21.0 steps/s, 0:09:50 left at the pace of slow, and then settling")
     assert not any(re.search("left|steps/s", headline(200, 10, paused=True)) for _ in range(60))
     assert "21.0 steps/s, 0:09:49 left" in headline(220, 11)

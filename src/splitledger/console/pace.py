@@ -5,7 +5,10 @@ longest. A pace is measured from one saved step to a later one, so it leaves out
 It also leaves out every time in which training was held up, and any one unusually long wait.
 """
 
-from collections.abc import Mapping
+import itertools
+import math
+import statistics
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -67,6 +70,25 @@ class Pace(msgspec.Struct):
         if not steps:
             return 0.0
         return steps / self.steps_per_s if self.steps_per_s else None
+
+
+def with_rests_s(work_s: float, rests: Sequence[tuple[int, int]], time_s: float) -> float:
+    """Returns how long the work takes if the hospital goes on resting as it has lately.
+
+    The log has the start and the end of each rest so far, but not the hospital's hours.
+    """
+    if not (work_s and rests):
+        return work_s
+    back_s = rests[-1][1]
+    needs_s = work_s + max(0.0, back_s - time_s)
+    cycles = [(start - end, back - start) for (_, end), (start, back) in itertools.pairwise(rests)]
+    if not cycles or (open_s := statistics.fmean(each for each, _ in cycles)) <= 0:
+        return needs_s
+    worked_s = max(0.0, time_s - back_s)
+    if worked_s > 2 * max(each for each, _ in cycles):  # so it has other hours now
+        return needs_s
+    to_come = math.ceil((min(worked_s, open_s) + work_s) / open_s) - 1
+    return needs_s + to_come * statistics.fmean(each for _, each in cycles)
 
 
 class Outlook(NamedTuple):

@@ -124,11 +124,13 @@ def _times(folder: RunFolder, log: Log, logbook: Logbook) -> Report:
         "longest_healthy_gap_s": max(gaps_s.values()),
         "longest_healthy_gap_s_by_hospital": gaps_s,
         "resumes": len(stretches) - 1,
-        "limited_by": msgspec.to_builtins(_limited_by(log, logbook, everyone)),
+        "limited_by": msgspec.to_builtins(_limited_by(log, logbook, everyone, wall_s)),
     }
 
 
-def _limited_by(log: Log, logbook: Logbook, lines: list[HistoryLine]) -> Bottleneck | None:
+def _limited_by(
+    log: Log, logbook: Logbook, lines: list[HistoryLine], wall_s: float
+) -> Bottleneck | None:
     rests_s = collections.defaultdict[str, float](float)
     for stretch in logbook.stretches:
         for rest in (outage for outage in stretch.outages if outage.is_rest):
@@ -138,7 +140,7 @@ def _limited_by(log: Log, logbook: Logbook, lines: list[HistoryLine]) -> Bottlen
     last = logbook.stretches[-1]
     trained = max([last.start, *(line.time for line in lines if line.event == "saved")])
     ending_s = (logbook.completed or last.end) - trained
-    return for_a_whole_run(log.job, logbook.step_times, sites, ending_s)
+    return for_a_whole_run(log.job, logbook.step_times, sites, wall_s - ending_s, ending_s)
 
 
 def _steps(log: Log) -> Report:

@@ -89,7 +89,8 @@ class _Meter:
         words, (left_s, behind) = f"{describe_steps(status)}; {rate:.1f} steps/s", outlook(needs_s)
         if left_s is not None:
             words += f", {datetime.timedelta(seconds=round(left_s))} left"
-        return f"{words} at the pace of {some_of(behind)}" if behind else words
+            words += f" at the pace of {some_of(behind)}" * bool(behind) + ", and then settling"
+        return words
 
 
 def _holdups(cluster: Cluster) -> list[str]:

@@ -17,6 +17,7 @@ from splitledger.protocol.entries import (
     Elect,
     Fact,
     Joined,
+    Limited,
     Marked,
     Paused,
     Prune,
@@ -40,6 +41,7 @@ MOST_SAMPLES = 400
 LATEST_REFUSALS = 50
 RECENT_OUTCOMES = 20  # of each hospital
 LATEST_EPOCHS = 200
+LATEST_RESTS = 8  # of each hospital, which are those of a week
 _UNWATCHED_S = 7.0  # between two readings of the log, which is over three looks
 ATTENTIVE_S = 15.0  # facts that may be older than this when they are read get no time
 
@@ -106,6 +108,7 @@ class Activity(msgspec.Struct):
     pace: Pace = msgspec.field(default_factory=Pace)
     is_resting: bool = False  # outside its hours
     step_bytes: int = 0  # of its last saved step, in both directions
+    rests: list[tuple[int, int]] = []  # when its latest began and ended, by its own clock
 
     def is_on_time(self, time: float, guessed_gap_s: float = math.inf) -> bool:
         usual_s = max(self.gaps_s, default=guessed_gap_s)
@@ -159,9 +162,20 @@ class Chronicle(msgspec.Struct):
                 elif isinstance(fact, Paused):
                     for activity in self.sites.values():
                         activity.quiet_since = time
-            if isinstance(score := decode_entry(entry), Score):
-                self._note_score(score)
+            if isinstance(decoded := decode_entry(entry), Score):
+                self._note_score(decoded)
+            elif isinstance(decoded, Limited) and decoded.hospital in self.state.accounts:
+                self._note_rest(decoded.hospital)
         return steps, rounds
+
+    def _note_rest(self, hospital: str) -> None:
+        """A rest that is stated again, or whose end is moved, keeps its start."""
+        limit, activity = self.state.limit_of(hospital), self.activity(hospital)
+        if limit.rest_s:
+            start_s = limit.back_s - limit.rest_s
+            over = [rest for rest in activity.rests if rest[1] <= start_s]
+            start_s = min([start_s, *(start for start, _ in activity.rests[len(over) :])])
+            activity.rests = [*over, (start_s, limit.back_s)][-LATEST_RESTS:]
 
     def _note_score(self, score: Score) -> None:
         account = self.state.accounts.get(score.hospital)
@@ -213,7 +227,19 @@ class Chronicle(msgspec.Struct):
             if node not in troubles or troubles[node].words != event.words:
                 event.end = time
                 self.note(self.troubles.pop(node))
+        for node in troubles.keys() - self.troubles.keys():
+            self._continue_earlier(node, troubles[node])
         self.troubles = troubles | self.troubles
+
+    def _continue_earlier(self, node: str, trouble: Event) -> None:
+        """A hospital's trouble outlasts the console's absence if it has saved no step since."""
+        batches, gaps = self.state.batches_by_hospital().get(node), dict(self.unwatched)
+        if batches and batches.left and not self.state.paused:
+            since = self.activity(node).quiet_since or math.inf
+            for event in self.events:
+                if event.words == trouble.words and event.end in gaps and since <= event.end:
+                    self.events = [each for each in self.events if each is not event]
+                    trouble.start, trouble.saved = event.start, event.saved
 
     def begin_watch(self, time: float) -> None:
         """Nothing is known of the time since the last watch, but which steps were saved in it."""

@@ -49,16 +49,37 @@ class Following:
         self.machines: Machines | None = None
 
     async def run(self) -> None:
-        credentials = Credentials(Path(self.home.node(OPERATOR).credentials))
-        if self.home.is_on_one_machine or credentials.job:
+        if not self._may_have_a_queue():
             await asyncio.sleep(math.inf)
         while True:
-            try:
-                await self._follow(QueueReplica(self.home.node_file(OPERATOR)))
-            except (OSError, BadInputError, FatalError) as error:
-                log.warning("the console cannot read the queue of jobs: %s", error)
-                self._is_answered, self.serving, self.surroundings = False, {}, None
-                await asyncio.sleep(_SEEK_EVERY_S)
+            with self._reading_the_queue(), self._contacts() as (copy, contacts):
+                while True:
+                    await self._ask(copy, contacts)
+                    await asyncio.sleep(_ASK_EVERY_S if copy.is_in_use else _SEEK_EVERY_S)
+            await asyncio.sleep(_SEEK_EVERY_S)
+
+    async def ask_once(self) -> None:
+        if self._may_have_a_queue():
+            with self._reading_the_queue(), self._contacts() as (copy, contacts):
+                await self._ask(copy, contacts)
+
+    def _may_have_a_queue(self) -> bool:
+        credentials = Credentials(Path(self.home.node(OPERATOR).credentials))
+        return not (self.home.is_on_one_machine or credentials.job)
+
+    @contextlib.contextmanager
+    def _reading_the_queue(self) -> Iterator[None]:
+        try:
+            yield
+        except (OSError, BadInputError, FatalError) as error:
+            log.warning("the console cannot read the queue of jobs: %s", error)
+            self._is_answered, self.serving, self.surroundings = False, {}, None
+
+    @contextlib.contextmanager
+    def _contacts(self) -> Iterator[tuple[QueueReplica, Contacts]]:
+        copy = QueueReplica(self.home.node_file(OPERATOR))
+        with Contacts(copy, copy.config.answers_egress_path) as contacts:
+            yield copy, contacts
 
     def notices(self, overview: Overview) -> Iterator[Notice]:
         if self._queue:
@@ -75,21 +96,18 @@ class Following:
         job = self._queue.by_run.get(run) if self._queue else None
         return bool(job and (job.is_removed or (job.is_over and position >= job.end)))
 
-    async def _follow(self, copy: QueueReplica) -> None:
-        with Contacts(copy, copy.config.answers_egress_path) as contacts:
-            while True:
-                self._take(copy)
-                # A server that keeps no queue logs each question about one.
-                if copy.is_in_use or not await asyncio.to_thread(self._is_job_at_work):
-                    self._asked_s = now_s()
-                    self._is_answered = bool(answered := await contacts.compare_with_all())
-                    self._take(copy)
-                    if copy.is_in_use:
-                        self.serving = {name: name in answered for name in copy.servers}
-                        self.machines = copy.machines
-                        self.surroundings = await _members_seen_by(answered, contacts)
-                    self._asked_s = math.inf
-                await asyncio.sleep(_ASK_EVERY_S if copy.is_in_use else _SEEK_EVERY_S)
+    async def _ask(self, copy: QueueReplica, contacts: Contacts) -> None:
+        self._take(copy)
+        # A server that keeps no queue logs each question about one.
+        if copy.is_in_use or not await asyncio.to_thread(self._is_job_at_work):
+            self._asked_s = now_s()
+            self._is_answered = bool(answered := await contacts.compare_with_all())
+            self._take(copy)
+            if copy.is_in_use:
+                self.serving = {name: name in answered for name in copy.servers}
+                self.machines = copy.machines
+                self.surroundings = await _members_seen_by(answered, contacts)
+            self._asked_s = math.inf
 
     def _take(self, copy: QueueReplica) -> None:
         copy.read_again()

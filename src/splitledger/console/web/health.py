@@ -12,7 +12,11 @@ from typing import Literal
 
 import msgspec
 
+from splitledger.config.job import Job
+from splitledger.config.timing import FIRST_LEASE_S
+from splitledger.console.pace import with_rests_s
 from splitledger.console.web.chronicle import Chronicle, Look
+from splitledger.protocol.stages import together
 from splitledger.protocol.steps import Reason
 
 GRACE_S = 5.0  # for failing over, and for the console's own delay
@@ -57,19 +61,21 @@ class Hospital(msgspec.Struct):
     sent_bytes: dict[str, int] | None = None  # by purpose, likewise
     epoch_steps: int = 1
     steps_per_s: float | None = None  # when it last trained
-    left_s: float | None = None  # that its other steps would take
+    left_s: float | None = (
+        None  # that its other steps would take, with the rests that can be foreseen
+    )
     back_at: float | None = None  # when its hours begin, while it is resting
     mbit_s: float | None = None  # its own limit
 
 
-def hospital(
-    name: str, chronicle: Chronicle, look: Look, patience_s: float, batch_size: int
-) -> Hospital:
+def hospital(name: str, job: Job, chronicle: Chronicle, look: Look) -> Hospital:
     state, activity = chronicle.state, chronicle.activity(name)
+    patience_s = _patience_s(name, job, chronicle, look)
     account, health = state.accounts[name], _health(name, chronicle, look, patience_s)
     is_idle = state.paused or not account.batches.left
     did_all_at = activity.quiet_since, activity.seen_at if is_idle else None, chronicle.excused_at
-    is_held_up = (health in UNHEALTHY or health == "resting") and account.batches.left
+    is_held_up = health in UNHEALTHY and account.batches.left
+    work_s = None if is_held_up else activity.pace.time_for_s(account.batches.left)
     return Hospital(
         name=name,
         health=health,
@@ -83,12 +89,29 @@ def hospital(
         score=account.score.value if account.score else None,
         next_step=(account.incarnation, account.sequence),
         lately=activity.lately,
-        epoch_steps=math.ceil(account.studies / batch_size),
+        epoch_steps=math.ceil(account.studies / job.batch_size),
         steps_per_s=activity.pace.steps_per_s,
-        left_s=None if is_held_up else activity.pace.time_for_s(account.batches.left),
+        left_s=work_s and with_rests_s(work_s, activity.rests, look.time),
         back_at=account.limit.back_s if health == "resting" else None,
         mbit_s=account.limit.kbit_s / 1000 or None,
     )
+
+
+def _patience_s(name: str, job: Job, chronicle: Chronicle, look: Look) -> float:
+    """A site on a thin link has longer leases than the usual, and so has any at its start."""
+    state, activity = chronicle.state, chronicle.activity(name)
+    account, waits_s = state.accounts[name], [job.usual_lease_s + GRACE_S]
+    if len(activity.gaps_s) > 1:
+        waits_s.append(3 * min(activity.gaps_s))
+    if kbit_s := account.limit.kbit_s:  # which may be newer than those gaps
+        waits_s.append(state.in_flight * activity.step_bytes / (125 * kbit_s))
+    if not (job.lease_s or activity.reason):
+        told = (each.recent_times for each in look.vitals.values())
+        if (times := together(each[name] for each in told if name in each)).steps >= 1:
+            waits_s.append(min(FIRST_LEASE_S, 2 * sum(times.stages_s.values()) / times.steps))
+        elif not account.batches.saved:
+            waits_s.append(FIRST_LEASE_S + GRACE_S)
+    return max(waits_s)
 
 
 def _health(name: str, chronicle: Chronicle, look: Look, patience_s: float) -> Health:
@@ -97,11 +120,7 @@ def _health(name: str, chronicle: Chronicle, look: Look, patience_s: float) -> H
         return "retired"
     assert activity.quiet_since is not None and activity.seen_at is not None  # by `note_look`
     quiet_s, unseen_s = look.time - activity.quiet_since, look.time - activity.seen_at
-    if len(activity.gaps_s) > 1:  # a site on a thin link has longer leases than the usual
-        patience_s = max(patience_s, 3 * min(activity.gaps_s))
     account, excused_at = state.accounts[name], chronicle.excused_at
-    if kbit_s := account.limit.kbit_s:  # which may be newer than those gaps
-        patience_s = max(patience_s, state.in_flight * activity.step_bytes / (125 * kbit_s))
     is_excused = activity.quiet_since <= excused_at and look.time < excused_at + patience_s
     has_filed_all = state.is_trained and name not in state.snapshots[-1].awaited
     is_needed = not (has_filed_all or look.has_ended or look.launcher == "stopped")

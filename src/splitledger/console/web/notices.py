@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from splitledger.config.limits import spelt
 from splitledger.console.terminal.status import some_of
 from splitledger.console.web.health import UNHEALTHY
 from splitledger.console.web.overview import Notice, Overview
@@ -48,6 +49,8 @@ def notices(overview: Overview, obstacle: str | None) -> Iterator[Notice]:
     for name, doubt in overview.doubts.items():
         title = f"{name} computes wrongly" if doubt.is_outvoted else f"{name} may compute wrongly"
         yield Notice(False, title, f"{verdicts.describe(name, doubt, folder)}.")
+    if overview.is_stopped:
+        yield _stopping(overview)
     if overview.phase == "paused":
         yield Notice(False, "The run is paused", f"To continue, run `splitledger resume {folder}`.")
     for snapshot in overview.snapshots:
@@ -66,6 +69,16 @@ def notices(overview: Overview, obstacle: str | None) -> Iterator[Notice]:
             yield Notice(False, f"The final snapshot awaits {some_of(snapshot.awaited)}", fix)
 
 
+def _stopping(overview: Overview) -> Notice:
+    if not (resting := overview.resting):
+        return Notice(False, "The run is stopping", "It ends with a final snapshot.")
+    back = spelt(max(each.back_at or 0 for each in resting))
+    words = f"The stop waits for {some_of([each.name for each in resting])}"
+    return Notice(
+        False, words, f"A hospital does nothing outside its hours, which here is until {back}."
+    )
+
+
 def _no_answer(overview: Overview, obstacle: str | None) -> Iterator[Notice]:
     """What a server's `serve` has said is some seconds old, so it may have been killed since."""
     words = "No trunk server answers"
@@ -80,7 +93,9 @@ def _no_answer(overview: Overview, obstacle: str | None) -> Iterator[Notice]:
         yield from _silent_servers(overview, has_begun=False)
         yield from _ledger(overview)
     else:
-        fix = f"The console needs {obstacle}." if obstacle else "Are they running?"
+        names = [each.name for each in overview.servers if each.trouble]
+        fix = f"Check {some_of(names)}." if names else "Are they running?"
+        fix += f" If they are running, the console needs {obstacle}." if obstacle else ""
         have_failed = any(server.answers is False for server in overview.servers)
         yield Notice(overview.phase != "starting" or have_failed, words, fix)
 
@@ -88,7 +103,8 @@ def _no_answer(overview: Overview, obstacle: str | None) -> Iterator[Notice]:
 def _hospitals(overview: Overview) -> Iterator[Notice]:
     for health, words in UNHEALTHY.items():
         if names := [each.name for each in overview.hospitals if each.health == health]:
-            yield Notice(True, f"{_are(names)} {words}", _FIXES[health])
+            is_urgent = health == "refused" or not _is_being_launched(overview)
+            yield Notice(is_urgent, f"{_are(names)} {words}", _FIXES[health])
     if struggling := [each for each in overview.hospitals if each.health == "struggling"]:
         lately = [outcome for each in struggling for outcome in each.lately]
         refused, names = sum(map(bool, lately)), [each.name for each in struggling]
@@ -105,10 +121,13 @@ def _slow_hospitals(overview: Overview) -> Iterator[Notice]:
     paces = {each.name: each.steps_per_s or 0.0 for each in overview.hospitals}
     quickest = max(paces.values(), default=0.0)
     if names := [name for name in overview.behind if 2 * paces[name] < quickest]:
-        fix = (
-            f"{names[0]} saves {paces[names[0]]:.2g} steps a second, and the quickest hospital "
-            f"{quickest:.3g}. Ask the site to check its link and its processor."
-        )
+        [own] = (each for each in overview.hospitals if each.name == names[0])
+        fix = f"{own.name} saves {paces[own.name]:.2g} steps a second, and the quickest hospital "
+        fix += f"{quickest:.3g}."
+        if (found := overview.limited_by) and found.hospital == own.name:
+            fix += f" The job is limited by {found.words}."
+        elif own.mbit_s:
+            fix += f" It has set itself a limit of {own.mbit_s:g} Mbit/s."
         yield Notice(False, f"{_are(names)} slow, and will finish long after the others", fix)
 
 
@@ -163,7 +182,13 @@ def _ledger(overview: Overview) -> Iterator[Notice]:
                 "The ledger needs three of its four members. If this lasts more than a minute, "
                 "check that they are running."
             )
-        yield Notice(overview.lacks_members, f"{_are(names)} not voting", fix)
+        is_urgent = overview.lacks_members and not _is_being_launched(overview)
+        yield Notice(is_urgent, f"{_are(names)} not voting", fix)
+
+
+def _is_being_launched(overview: Overview) -> bool:
+    """`run` starts the nodes in no order, and ends with the cause if one cannot start."""
+    return overview.launcher == "running" and overview.phase == "starting"
 
 
 def _are(names: list[str]) -> str:

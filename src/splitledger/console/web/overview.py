@@ -182,9 +182,7 @@ def _overview(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
     if look.time < chronicle.excused_at + patience_s:  # the steps that were open are refused now
         chronicle.forget_outcomes()
     chronicle.note_paces(look.time, is_held or state.paused)
-    hospitals = [
-        hospital(name, chronicle, look, patience_s, job.batch_size) for name in state.accounts
-    ]
+    hospitals = [hospital(name, job, chronicle, look) for name in state.accounts]
     left_s = {each.name: each.left_s for each in hospitals if each.health != "retired"}
     ahead = Outlook() if is_held else outlook(left_s)
     is_still = state.paused or state.is_trained or chronicle.pace.is_overdue
@@ -227,7 +225,8 @@ def _overview(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
         overview.phase = "finished" if state.finished else "closing"
     elif state.paused:
         overview.phase = "paused"
-    if overview.phase == "training" and not is_held:
+    is_one_stuck = any(each.health in UNHEALTHY and each.saved < each.total for each in hospitals)
+    if overview.phase == "training" and not (is_held or is_one_stuck):
         times = {name: vitals.recent_times for name, vitals in look.vitals.items()}
         left = {name: batches.left for name, batches in state.batches_by_hospital().items()}
         is_local = bool(look.launcher)

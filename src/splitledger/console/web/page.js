@@ -81,8 +81,9 @@ const count = new Intl.NumberFormat("en-GB").format;
 const mib = (bytes) => count(Math.round(bytes / 2 ** 20));
 const size = (bytes) => (bytes < 2 ** 30 ? `${mib(bytes)} MiB` : `${(bytes / 2 ** 30).toFixed(1)} GiB`);
 const clock = timeFormat({ timeStyle: "medium" });
-const dated = timeFormat({ dateStyle: "medium", timeStyle: "medium" });
+const dated = timeFormat({ dateStyle: "medium", timeStyle: "long" }); // with the zone of all the page's times
 const daily = timeFormat({ day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" });
+const zoned = timeFormat({ day: "numeric", month: "short", hour: "2-digit", minute: "2-digit", timeZoneName: "short" });
 const isOver = () => ["finished", "ended"].includes(overview.phase);
 const isAtRest = () => overview.launcher === "stopped";
 const isUnread = () => !isOver() && !isAtRest() && overview.time - (overview.read_at ?? overview.time) > STALE_S;
@@ -121,7 +122,7 @@ function drawVerdict() {
   else if (phase === "starting") showVerdict("plain", "Waiting for the first step", notices);
   else if (phase === "closing") showVerdict("plain", "Every step is saved, and the final snapshot is being made", notices);
   else if (notices.length) showVerdict("wary", "Worth a look", notices);
-  else if (!isLate && resting.length) showVerdict("plain", `${someOf(resting.map((each) => each.name))} ${resting.length > 1 ? "are outside their hours, and the first is" : "is outside its hours, and is"} back on ${daily(Math.min(...resting.map((each) => each.back_at)))}`);
+  else if (!isLate && resting.length) showVerdict("plain", `${someOf(resting.map((each) => each.name))} ${resting.length > 1 ? "are outside their hours, and the first is" : "is outside its hours, and is"} back on ${zoned(Math.min(...resting.map((each) => each.back_at)))}`);
   else if (isLate || left_s === null || overview.hospitals.some((each) => each.health === "unknown")) showVerdict("plain", "Watching for steps");
   else if (behind.length) showVerdict("plain", `Every hospital with work left is saving steps, and ${someOf(behind)} will finish long after the others`);
   else showVerdict("good", "All is well: every hospital with work left is saving steps");
@@ -139,14 +140,16 @@ function drawFigures() {
   const refused = Object.values(overview.reasons).reduce((sum, each) => sum + each, 0);
   const rate = isOver() ? overview.mean_steps_per_s : overview.steps_per_s, isLive = !isOver() && !isAtRest();
   const whose = saved === total ? "while the models are settled" : left_s === null ? ""
-    : `${overview.phase === "paused" ? "once resumed" : "of training"}${behind.length ? `, at the pace of ${someOf(behind)}` : ""}`;
+    : `of training${overview.phase === "paused" ? " once resumed" : ""}${behind.length ? `, at the pace of ${someOf(behind)}` : ""}; settling and any unforeseen rest come on top`;
   const working = hospitals.filter((each) => each.saved < each.total && !["done", "resting", "stopped", "retired"].includes(each.health));
   const scores = hospitals.map(scoreOf).filter((each) => each !== null);
   const score = scores.reduce((sum, each) => sum + each, 0) / scores.length;
   const { epoch, furthest_epoch, epochs, best_epoch, is_at_hand } = overview.learning;
   const [fullest] = servers.filter((each) => each.vitals?.disk).sort((a, b) => a.vitals.disk.free_bytes - b.vitals.disk.free_bytes);
   const hasBad = working.some((each) => HEALTH[each.health][0] === "bad");
-  fill("limited", overview.limited_by && isLive ? withCode(`The job is limited by ${overview.limited_by.words}.`) : []);
+  const awaited = overview.phase === "closing" ? overview.snapshots.at(-1).awaited : [];
+  const limit = awaited.length ? `the final snapshot, which awaits ${someOf(awaited)}` : overview.limited_by?.words;
+  fill("limited", limit && isLive ? withCode(`The job is limited by ${limit}.`) : []);
   fill("figures", [
     figure("Saved steps", count(saved), overview.is_stopped ? "when it was stopped" : `of ${count(total)}`, "", bar(total ? saved / total : 1)),
     figure("Epoch", count(epoch), `of ${count(epochs)}${furthest_epoch > epoch ? `; some are in epoch ${count(furthest_epoch)}` : ""}${best_epoch ? `; the best is ${best_epoch}` : ""}`),
@@ -175,7 +178,7 @@ function hospitalTile(hospital) {
     row(make("b", "", name), toned(tone, word)), bar(saved / total),
     row(small(`${count(saved)} / ${count(total)}`), small(when)),
     hasPace ? row(small(`${speed(steps_per_s)} steps/s`), small(`${span(left_s)} left`)) : null,
-    hospital.back_at ? row(small(`back on ${daily(hospital.back_at)}`)) : null,
+    hospital.back_at ? row(small(`back on ${zoned(hospital.back_at)}`)) : null,
     hospital.mbit_s ? row(small(`its own limit: ${count(hospital.mbit_s)} Mbit/s`)) : null,
     health === "refused" ? row(small(reason)) : null,
     health === "struggling" ? row(small(`${refusals.length} of ${lately.length}: ${refusals.at(-1)}`)) : null,
@@ -194,7 +197,7 @@ function drawHospitals() {
     const some = overview.hospitals.filter((each) => each.health === health);
     return some.length ? [`${some.length} ${word}`] : [];
   });
-  $("tally").textContent = `${tally.join(", ")} · healthy means a step saved in the last ${span(overview.patience_s)}`;
+  $("tally").textContent = `${tally.join(", ")} · healthy means a step saved in the last ${span(overview.patience_s)}, or longer on a slow link`;
 }
 
 function serverTile(server) {
@@ -423,7 +426,10 @@ function showStale(headline, words, is_urgent = true) {
 function askForToken() {
   document.querySelector("main").hidden = $("find").hidden = true;
   $("wrong").hidden = !sessionStorage.getItem("token");
-  fill("verdict", []);
+  for (const id of ["verdict", "run", "clock"]) fill(id, []);
+  $("life").close();
+  document.title = "splitledger";
+  overview = undefined;
 }
 
 function draw() {

@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from splitledger.config.folder import RunFolder
+from splitledger.console.web.following import Following
 from splitledger.console.web.overview import Overview
 from splitledger.console.web.store import Store
 from splitledger.console.web.watch import look_once
@@ -44,8 +45,11 @@ def page(store: Store | None = None) -> Iterator[str]:
 
 
 async def write_page(folder: RunFolder, path: Path) -> None:
+    """Writes the page of the job that a console would show."""
+    await (following := Following(folder)).ask_once()
+    folder = following.folder
     try:
-        await look_once(folder)
+        await look_once(following)
         with replacing(path, "w") as file:
             file.writelines(page(Store(folder.console)))
     except sqlite3.Error as error:

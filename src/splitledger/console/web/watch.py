@@ -88,12 +88,13 @@ async def _watch(folder: RunFolder, following: Following) -> None:
     await asyncio.sleep(math.inf)
 
 
-async def look_once(folder: RunFolder) -> None:
+async def look_once(following: Following) -> None:
     """Brings the store up to date, or waits for the process that is watching to do so."""
+    folder = following.folder
     store, until_s = Store(folder.console), now_s() + _OTHERS_LOOK_S
     began, is_over = time.time(), folder.report.exists()
     while now_s() < until_s:
-        async with _watching(folder, Following(folder)) as watch:
+        async with _watching(folder, following) as watch:
             if watch:
                 return await watch.catch_up()
         stored = None if is_over else await asyncio.to_thread(store.overview_json)
@@ -333,7 +334,9 @@ class Watch:
             await asyncio.to_thread(self._at_hand.add_to, overview)
         of_queue = list(self._following.notices(overview))
         overview.does_queue_need_operator = any(notice.is_urgent for notice in of_queue)
-        overview.notices = [*of_queue, *notices(overview, self._network.trust.obstacle)]
+        trust = self._network.trust  # and the way to a server that has answered needs no advice
+        obstacle = trust.certificate_obstacle if overview.has_heard else trust.obstacle
+        overview.notices = [*of_queue, *notices(overview, obstacle)]
         overview.notices += self._certificates
         if self._forked:
             words = (

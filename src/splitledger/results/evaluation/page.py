@@ -131,7 +131,8 @@ def _so_many(count: int, plural: str) -> str:
 
 
 def _paragraph(words: str, kind: str = "") -> str:
-    return f'<p class="{kind}">{escape(words)}</p>'
+    marked = re.sub("`([^`]+)`", r"<code>\1</code>", escape(words))
+    return f'<p class="{kind}">{marked}</p>'
 
 
 def _table(table: tables.Table) -> str:

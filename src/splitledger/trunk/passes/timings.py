@@ -50,8 +50,13 @@ class Timings:
         self._busy, self._busy_s = 0.0, -math.inf
 
     def recent(self) -> dict[str, StepTimes]:
-        at_s, sites = now_s(), self._sites.items()
-        return {n: of.recent for n, of in sites if at_s - of.last_s < _FORGOTTEN_AFTER * of.fades_s}
+        """A hospital that rests keeps the times that it had, as it will have them again."""
+        return {
+            name: of.recent
+            for name, of in self._sites.items()
+            if now_s() - of.last_s < _FORGOTTEN_AFTER * of.fades_s
+            or self._state.limit_of(name).rest_s
+        }
 
     def whole(self) -> dict[str, StepTimes]:
         """Since this process began."""
