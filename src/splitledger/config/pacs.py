@@ -16,6 +16,7 @@ from splitledger.config.files import Section, read_toml
 from splitledger.errors import BadInputError, SourceError, is_passing
 
 VARIABLE, USUAL_PATH = "SPLITLEDGER_PACS", "/etc/splitledger/pacs.toml"
+UNSENT = "Ask the PACS's administrator why, or remove the row."  # if it has what it does not send
 
 _GUIDE = "See docs/how-to/scans.md#read-from-a-pacs."
 

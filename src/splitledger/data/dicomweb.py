@@ -28,8 +28,7 @@ import pydicom
 import requests
 from dicomweb_client import DICOMwebClient
 
-from splitledger.config.pacs import Login, list_path, login_for
-from splitledger.data.pacs_images import INSTANCE, UNSENT
+from splitledger.config.pacs import UNSENT, Login, list_path, login_for
 from splitledger.errors import BadInputError, SourceError, UnansweredError, is_passing
 
 log = logging.getLogger(__name__)
@@ -151,14 +150,14 @@ class Client:
                 raise
             words = "the PACS no longer has it. Store it there again, or remove the row."
             raise BadInputError(words) from None
-        if found.get(INSTANCE) != instance:
+        if found.get("SOPInstanceUID") != instance:
             raise BadInputError(
                 f"the PACS sends something else than the image that it lists. {UNSENT}"
             )
         return found
 
     def lists(self, instance: str) -> bool:
-        return bool(self.search("instances", INSTANCE, [instance], [INSTANCE]))
+        return bool(self.search("instances", "SOPInstanceUID", [instance], ["SOPInstanceUID"]))
 
     def not_dicomweb(self, sign: str) -> SourceError:
         return SourceError(f"{self.address} does not answer as a PACS: {sign}. {_CHECK_ADDRESS}")

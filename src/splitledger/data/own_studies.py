@@ -16,6 +16,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from splitledger.config.job import Job
+from splitledger.config.pacs import UNSENT
 from splitledger.config.scans import Scans, line_for
 from splitledger.config.versions import FOURTH
 from splitledger.data import (
@@ -33,7 +34,6 @@ from splitledger.data.copies import Copies
 from splitledger.data.decoders import attempt, from_decoders, raise_if_passing, why
 from splitledger.data.manifest import Entry, Manifest
 from splitledger.data.own_splits import OwnSplits
-from splitledger.data.pacs_images import UNSENT
 from splitledger.data.repeatable import require_repeatable
 from splitledger.data.selection import Selection
 from splitledger.data.sides import Past, Sides

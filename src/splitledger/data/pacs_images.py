@@ -17,7 +17,6 @@ from splitledger.protocol.steps import digest
 
 INSTANCE, SERIES, STUDY = "SOPInstanceUID", "SeriesInstanceUID", "StudyInstanceUID"
 ACCESSION = "AccessionNumber"
-UNSENT = "Ask the PACS's administrator why, or remove the row."  # if it has what it does not send
 WITNESSES = 5  # so many other studies must fail too, before the whole PACS counts as down
 _MARK_BYTES = 4
 

@@ -13,11 +13,11 @@ import numpy as np
 
 from splitledger.config.job import Job
 from splitledger.config.network import range_of
+from splitledger.config.pacs import UNSENT
 from splitledger.config.scans import SPLITS, Scans
 from splitledger.data import answers, drops, patients, repeats, sources, variables
 from splitledger.data.marked_splits import MarkedSplits
 from splitledger.data.own_studies import require_understood, some_of
-from splitledger.data.pacs_images import UNSENT
 from splitledger.data.selection import mark_of_patient
 from splitledger.data.study import Study
 from splitledger.data.tables import YES_OR_NO
