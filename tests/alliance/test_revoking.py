@@ -425,7 +425,7 @@ def test_a_second_signature_does_not_make_the_newest_certificate_an_older_one(tm
     copy = QueueReplica(folder.node_file("operator"))
     said = Serving(copy.config.run, 1, bytes(16), (), False, bytes(16))
     asyncio.run(extend(folder, copy, signed(said, twin, read_key(own.key))))
-    assert copy.queue.servings and not commands._also_doomed(folder, "hospital-0", issuers, True)
+    assert copy.queue.servings and not commands._also_doomed(folder, "hospital-0", issuers, True)[0]
 
 
 @pytest.mark.parametrize("is_renewed", [False, True])
