@@ -144,11 +144,29 @@ def test_only_the_protected_answer_differs(tmp_path: Path, giving, times: int) -
     assert kinds == {(False, 0), (True, 0), (True, 1)}
 
 
-def test_a_study_that_is_added_shows_nothing_of_its_place(tmp_path: Path) -> None:
+STILL_OPEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/names-and-places-still-show.md"
+)
+
+
+@pytest.mark.parametrize("versions", [pytest.param(FOURTH, marks=STILL_OPEN), NEWEST])
+def test_a_study_that_is_added_shows_nothing_of_its_place(tmp_path: Path, versions) -> None:
     homes = tmp_path / "0", tmp_path / "1"
-    sites = (Site(home, in_folders(home, [*LABELS, n], 1)) for n, home in enumerate(homes))
+    folders = (in_folders(home, [*LABELS, n], 1) for n, home in enumerate(homes))
+    sites = (Site(*each, versions=versions) for each in zip(homes, folders, strict=True))
     first, second = ([*site.answers()] for site in sites)
     assert first == second
+
+
+@STILL_OPEN
+def test_a_labels_folder_does_not_decide_whether_a_study_is_trained(tmp_path: Path) -> None:
+    def trained(home: Path, labels: list[int]) -> set[bytes]:
+        scans, table = in_folders(home, labels, 1), home / "scans" / "labels.csv"
+        rows = (line.split(",") for line in table.read_text().splitlines())
+        table.write_text("\n".join(f"{row[0]},{row[-1]}" for row in rows))
+        return {*Site(home, replace(scans, one_study_per_patient=True)).answers()}
+
+    assert trained(tmp_path / "0", LABELS) == trained(tmp_path / "1", [1 - each for each in LABELS])
 
 
 def test_no_two_digests_are_equal_even_if_nothing_is_learned(tmp_path: Path) -> None:
