@@ -510,6 +510,7 @@ def test_a_new_token_needs_no_restart(tmp_path, relay) -> None:
         ('user = "researcher"\npassword = hush', 0o600, "not valid TOML"),
         ('token = "hush\\n"', 0o600, "token"),
         ('token = "hush"\nauthority = "absent.pem"', 0o600, "no file"),
+        ('token = "hush"\nauthority = "labels.csv"', 0o600, "not PEM"),
     ],
 )
 def test_a_bad_login_is_not_repeated(tmp_path, orthanc, relay, caplog, login, mode, words) -> None:

@@ -10,9 +10,10 @@ import pytest
 from msgspec.structs import replace
 
 from splitledger.config.job import Privacy
-from splitledger.data import manifest
+from splitledger.config.versions import FOURTH
+from splitledger.data import manifest, sides
 from splitledger.data.decoders import attempt
-from splitledger.data.opening import open_held, open_own
+from splitledger.data.opening import open_held, open_own, open_unchanged
 from splitledger.errors import BadInputError, FatalError, UnansweredError
 from splitledger.protocol.accounts import Batches
 from splitledger.results.describing import require_labels_understood
@@ -70,6 +71,22 @@ def test_a_row_of_another_patient_is_named_unless_all_have_pseudonyms(tmp_path, 
     assert problem.startswith("line 3") and "'0009' in the table, and 'P2' in the PACS" in problem
     write(site, *(f"{image(n).get(keyword)},S{n},1" for n in range(1, 6)))
     assert not site.listing().problems
+
+
+def test_a_stored_job_trains_on_but_is_not_scored_on_a_strangers_scan(tmp_path, relay):
+    site, kept = Site(tmp_path, relay.address, ACCESSION), tmp_path / "credentials" / "studies.f"
+    job = site.job.with_versions(FOURTH)
+    write(site, *(f"A{n:06},P{n},{n % 2}" for n in STUDIES))
+    (first := open_held(job, NAME, SECRET, kept)[1]).accept(Batches(6))
+    sides.note(site.credentials, first.own.sides())
+    wrong = first.own.held_out[0].name
+    write(site, *(f"A{n:06},P{n + 99 * (n == int(wrong[1:]))},{n % 2}" for n in STUDIES))
+    now = open_held(job, NAME, SECRET, kept)[1]
+    assert now.digest == first.digest and any(wrong in each for each in now.own.warnings())
+    with pytest.raises(BadInputError, match=f"other patients' scans.*\n  {wrong}: its patient"):
+        open_unchanged(job, NAME, SECRET, kept, scored="val")
+    write(site, *(f"A{n:06},P{n},{n % 2}" for n in STUDIES if n != int(wrong[1:])))
+    assert open_unchanged(job, NAME, SECRET, kept, scored="val").held_out_count
 
 
 def test_any_accession_number_finds_its_own_study(tmp_path, orthanc, relay):

@@ -70,5 +70,8 @@ def login_for(address: str) -> Login:
     if authority := own[0].authority:
         if not (path.parent / authority).is_file():
             raise SourceError(f"{path}: `authority` names {authority}, which is no file. Fix it.")
+        if b"-----BEGIN " not in (path.parent / authority).read_bytes():
+            fix = "Convert it with `openssl x509 -inform der`."
+            raise SourceError(f"{path}: `authority` names {authority}, which is not PEM. {fix}")
         return replace(own[0], authority=str(path.parent / authority))
     return own[0]

@@ -246,15 +246,16 @@ def to_be_scored(
     job: Job, name: str, studies: Studies, fingerprint: "Fingerprint | None", scored: Split | None
 ) -> Studies:
     """Given what `open_held` has returned, returns the studies that hold this split out."""
+    if not (fingerprint and scored):
+        return open_test_of(job, name) if scored == "test" else studies
+    own = fingerprint.own
     if scored == "test":
-        if not fingerprint:
-            return open_test_of(job, name)
-        fingerprint.own.turn_to_the_test()
-        return fingerprint.guarding(fingerprint.own.studies())
-    if fingerprint and scored and job.versions.arithmetic <= SECOND.arithmetic:
-        fingerprint.own.read_held_out_anew()
-        return fingerprint.guarding(fingerprint.own.studies())
-    return studies
+        own.turn_to_the_test()
+    elif job.versions.arithmetic <= SECOND.arithmetic:
+        own.read_held_out_anew()
+    if strangers := own.strangers_among(own.held_out):
+        raise BadInputError(strangers)
+    return fingerprint.guarding(own.studies())
 
 
 def open_hospital(

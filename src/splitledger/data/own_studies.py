@@ -317,6 +317,14 @@ class OwnStudies:
             ) from None
         self.held_out = [each._replace(labels=labels[_views_of(each)]) for each in self.held_out]
 
+    def strangers_among(self, studies: list[Study]) -> str | None:
+        """Says which may have another patient's picture, as an earlier release did not check."""
+        found = [f"{v.name}: {v.doubt}" for each in studies for v in each.views if v.doubt]
+        if not found or self._wanted.arithmetic > FOURTH.arithmetic:
+            return None
+        heading = f"{self.origin}: an earlier release may have given these other patients' scans."
+        return "\n  ".join([heading, *some_of(found, self._scans)])
+
     def identify(self, studies: list[Study]) -> list[Identity]:
         return identities_of(studies, self._relations, self.known)
 
@@ -351,6 +359,7 @@ class OwnStudies:
     def warnings(self) -> list[str]:
         usual = *self._doubts, self.patients_warning(), self.names_warning()
         usual += (
+            self.strangers_among(self._listed),
             repeats.warning(self.origin, self.held_out + self.splits.drawn_test, self._scans),
         )
         return [*filter(None, usual), *self._answer_warnings(), *self.splits.warnings()]

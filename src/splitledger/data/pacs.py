@@ -51,6 +51,7 @@ _ACCESSION = re.compile(r"[^*?,\\\x00-\x1f]{1,64}")  # as those marks would wide
 _TOGETHER = 25  # UIDs in one request, which then has under the 2,048 bytes that some servers take
 _SEARCHES_AT_ONCE = 4
 _SAY_EVERY_S = 10
+_A_STRANGERS = "the job has listed another patient's picture for it. Remove the row."
 _NO_CHANCE = 10  # patients with the same ID in the table and in the PACS, which no pseudonyms have
 
 
@@ -105,8 +106,13 @@ class Pacs:
             self._search_for([name])
         if name in self._unsent:
             raise ValueError(self._unsent[name])
-        scan = self._scan_of(name)
-        return Located(name, Archived(self._address, scan, self._witnesses)) if scan else None
+        if not (scan := self._scan_of(name)):
+            return None
+        try:
+            doubt = "" if scan[0] in self._of_its_patient(name) else _A_STRANGERS
+        except ValueError as error:  # of a scan that a job has listed all the same
+            doubt = str(error)
+        return Located(name, Archived(self._address, scan, self._witnesses, doubt))
 
     def look_up(self, in_table: Mapping[str, list[str]]) -> None:
         """Spares `find` a request for each of these names, which come with their rows' patients."""
@@ -159,18 +165,21 @@ class Pacs:
 
     def _scan_of(self, name: str) -> tuple[Image, ...]:
         """A job keeps the scan that it has listed, also if the PACS merges its patient's IDs."""
-        images, in_table = self._images[name], self._in_table.get(name, [])
-        if listed := listed_among(images, *self._selection.files_of_row(name)):
-            return listed
-        scan = wanted_among(of_one_patient(images, next(iter(in_table), "")))
-        theirs = scan[0].patient if scan and self._has_the_same_ids else ""
-        for ours in in_table if patients.digest_in(NEWEST.arithmetic, theirs) else ():
+        images, listed = self._images[name], self._selection.files_of_row(name)
+        return listed_among(images, *listed) or wanted_among(self._of_its_patient(name))
+
+    def _of_its_patient(self, name: str) -> list[Image]:
+        in_table = self._in_table.get(name, [])
+        images = of_one_patient(self._images[name], next(iter(in_table), ""))
+        ids = (each.patient for each in images if self._has_the_same_ids)
+        theirs = next((each for each in ids if patients.digest_in(NEWEST.arithmetic, each)), "")
+        for ours in in_table if theirs else ():
             if not patients.may_be_one(ours, theirs):
                 raise ValueError(
                     f"its patient is {ours!r} in the table, and {theirs!r} in the PACS. Correct "
                     f"the row's patient or its {self._keyword}, or remove the row."
                 )
-        return scan
+        return images
 
     def _scan_if_sure(self, name: str) -> tuple[Image, ...]:
         with contextlib.suppress(ValueError):

@@ -34,6 +34,7 @@ class Archived(NamedTuple):
     address: str
     images: tuple[Image, ...]
     witnesses: tuple[Image, ...] = ()  # of other scans, which show whether the PACS is down
+    doubt: str = ""  # why it may not be its row's, although a job has listed it
 
     @property
     def patient(self) -> str:

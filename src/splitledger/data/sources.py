@@ -382,6 +382,7 @@ def _study_in(
         subgroups=tuple(row[column] for column in table.subgroup_columns),
         variables=table.variables(row),
         images=path.marks if isinstance(path, Archived) else b"",
+        doubt=path.doubt if isinstance(path, Archived) else "",
     )
 
 

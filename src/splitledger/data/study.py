@@ -33,6 +33,7 @@ class Study(NamedTuple):
     bare_range: Decode = lambda: np.empty(0, np.float32)  # see `images.bare_range`
     repeats: int = 0  # how many rows only repeat one of its own: see `repeats.py`
     images: bytes = b""  # `Archived.marks`
+    doubt: str = ""  # `Archived.doubt`
 
     @property
     def is_held_out(self) -> bool | None:
