@@ -228,7 +228,9 @@ class KeptBaseline:
         own, kept = self._job_at(names[0]), self.model_for(names[0])
         alone = None if self.kind == "pooled" else names[0]
         job = replace(central_job(unsplit_job(own, alone), own.batch_size), scans=own.scans)
-        secret = kept.credentials and self._secret_at(kept.credentials, kept.secret_mark)
+        secret = kept.credentials and self._secret_at(
+            Path(self._moved(kept.credentials)), kept.secret_mark
+        )
         own_part, trunk_part = (self._weights(*each) for each in kept.digests.items())
         findings = findings_of(own, names[0])
         origin = {"baseline": self.kind, "epoch": kept.epoch} | (
@@ -255,7 +257,7 @@ class KeptBaseline:
         site, secret, kept = self._about.sites[hospital], b"", Credentials(record).studies
         credentials = Path(self._moved(site.credentials)) if site.credentials else record
         if job.data.findings:
-            secret = self._secret_at(str(credentials), site.secret_mark)
+            secret = self._secret_at(credentials, site.secret_mark)
             if not self._about.asked.studies:
                 return _by_its_sides(job, hospital, record, credentials, site.is_of_a_run, split)
             for path in kept, record / manifest.NAME:
@@ -277,8 +279,8 @@ class KeptBaseline:
         names = self.hospitals if self.kind == "pooled" else []
         return pictures_in(sides.past_in(self.root / _RECORDS / name).own for name in names)
 
-    def _secret_at(self, credentials: str, mark: str | None) -> bytes:
-        own = Credentials(Path(self._moved(credentials)))
+    def _secret_at(self, credentials: Path, mark: str | None) -> bytes:
+        own = Credentials(credentials)
         if own.secret_file.exists() and mark in (None, _mark_of(secret := own.secret())):
             return secret
         raise BadInputError(
