@@ -9,7 +9,7 @@ too.
 **Fix.** For a baseline the key is an upper limit on its own choice, and a note says so. Scaling it by the hospital's share would still starve the
 bottom and the head of a pool.
 
-**Test.** `tests/evaluation/test_held_baselines.py`: `test_the_alliances_rounds_do_not_starve_a_baseline`. Two rows of `tests/keys/table.py` no
-longer expect the key to change a short baseline.
+**Test.** `tests/evaluation/test_held_baselines.py`: `test_the_alliances_rounds_do_not_starve_a_baseline`. Two rows of `tests/keys/table.py` now see the key's effect on a long
+baseline.
 
 **Cost.** None.

@@ -12,6 +12,7 @@ from unittest import mock
 import numpy as np
 
 from benchmarks.staleness import Simulation, Timing
+from splitledger.audit.baseline import central_job
 from splitledger.cli.results.comparing import baseline as train_baseline
 from splitledger.cluster.drill import Drill
 from splitledger.cluster.from_snapshot import inherited_files
@@ -49,6 +50,10 @@ def baseline(path: Path, alone: str | None = None) -> object:
     with contextlib.redirect_stdout(io.StringIO()) as printed:
         train_baseline(path, pooled=not alone, alone=alone, as_json=True)
     return json.loads(printed.getvalue())
+
+
+def rounds_of_a_baseline(path: Path) -> object:
+    return central_job(job := load_job(path), sum(job.planned.values())).round_steps
 
 
 def acceptance(path: Path) -> None:

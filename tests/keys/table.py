@@ -233,6 +233,7 @@ ROWS = [
     Refused("privacy.common_start", False, NPZ | ONE_MODEL, "the same public bottom"),
     # [training]
     Acts("training.round_steps", 4, NPZ, [by.weights]),
+    Acts("training.round_steps", 4, LONG, [by.rounds_of_a_baseline]),
     Acts("training.staleness_steps", 1, NPZ, [by.weights]),
     Acts("training.look_ahead", False, NPZ, [by.weights]),
     Acts("training.look_ahead", False, OWN, [by.weights]),
@@ -325,7 +326,7 @@ ROWS = [
     Acts("versions.arithmetic", 1, NPZ | RECORD | {"studies": [40, 24]}, [by.weights]),
     Acts("versions.rules", 2, RECORD | LONG | {"disks.mirror": True}, [by.disk_plan]),
     Acts("chosen.in_flight", 16, {"studies": [6400, 640], "in_flight": 16}, [by.sizing]),
-    Acts("chosen.round_steps", 4, CLUSTER | {"training.round_steps": 4}, [by.sizing]),
+    Acts("chosen.round_steps", 4, LONG | {"training.round_steps": 4}, [by.rounds_of_a_baseline]),
     Acts("chosen.threads_a_pass", 2, NPZ | {"numerics.threads_a_pass": 2}, [by.sizing]),
     Acts("chosen.trunk_memory_mib", 1, STAND_IN | {"trunk_memory_mib": 1}, [by.preparation]),
     Acts("chosen.pass_s", 60, CLUSTER, [by.waits]),
