@@ -291,6 +291,17 @@ def test_a_replaced_picture_is_taken_unless_it_has_been_trained_on(tmp_path, ort
     assert not any(trained in path for path in relay.asked)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A trained row goes by its note.")
+def test_a_job_sees_the_merged_patient_of_a_trained_study(tmp_path, orthanc, relay):
+    orthanc.store(own := [image(number) for number in range(770, 800)])
+    (site := Site(tmp_path, relay.address)).write(own)
+    name = site.join().own.training[0].name
+    (site.credentials / "studies-saved").write_bytes(msgspec.json.encode(Batches(6, 6)))
+    orthanc.delete(name)
+    orthanc.store([image(int(name[-3:]), PatientID="Merged")])
+    assert site.open().own.training[0].read_patient() == "Merged"
+
+
 @pytest.mark.parametrize("was_stored", [False, True])
 def test_a_job_keeps_its_slices_of_a_series_that_grows(tmp_path, orthanc, relay, was_stored):
     def opened():
