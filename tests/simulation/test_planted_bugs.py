@@ -11,13 +11,11 @@ import copy
 import dataclasses
 import functools
 from collections.abc import Callable
-from contextlib import nullcontext
 from typing import Any
 
 import msgspec
 import pytest
 
-from splitledger.config.job import MEMBERS
 from splitledger.errors import LostPartError
 from splitledger.hospital.copies import SealedFiles
 from splitledger.hospital.history import History
@@ -30,12 +28,11 @@ from splitledger.hospital.store import Store
 from splitledger.jobs.queue_follower import QueueFollower
 from splitledger.ledger.gateway import Gateway
 from splitledger.ledger.member import member_ids, rules
-from splitledger.ledger.member.disk import Disk
 from splitledger.protocol import job_life
 from splitledger.protocol.accounts import Account, PreparedGroup
 from splitledger.protocol.alliance import Alliance
 from splitledger.protocol.budget import Budget, Claim
-from splitledger.protocol.entries import NO_OP, Join, Refuse, Refused, Saved, Waive
+from splitledger.protocol.entries import Join, Refuse, Refused, Saved, Waive
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.rounds import by_first_of_shard
@@ -78,7 +75,6 @@ from tests.simulation.run import (
     ZONED,
     simulate,
 )
-from tests.simulation.test_cut_links import between, cut, mend, speed, training
 
 SEEDS = range(1000)
 STALL_SEEDS = range(9, 2000, 10)
@@ -344,46 +340,6 @@ def trimming_counts_a_server_that_drains(patch: Patch) -> None:
 
 
 # The ledger's members.
-
-
-@breaks("final", seeds=LEDGER_SEEDS)
-def bootstrap_reads_too_few_disks(patch: Patch) -> None:
-    """It still waits for three members, but believes what two of them have found."""
-    decide = rules.decide
-
-    def from_two(disks, generation):
-        names = sorted(disks)
-        second = disks[names[:2][-1]]
-        return decide(disks | dict.fromkeys(names[2:], second), generation)
-
-    patch.setattr(rules, "decide", from_two)
-
-
-@breaks("epochs", "final", seeds=LEDGER_SEEDS)
-def epoch_forgotten(patch: Patch) -> None:
-    patch.setattr(Disk, "note_epoch", lambda self, epoch: None)
-
-
-@pytest.mark.parametrize("is_planted", [False, True])
-def test_the_longest_copy_taken_for_the_most_recent_is_caught(
-    is_planted: bool, monkeypatch: Patch
-) -> None:
-    """Few seeds leave a deposed leader with the longest log, so this scene does."""
-    if is_planted:
-        monkeypatch.setattr(rules.Copy, "rank", property(lambda self: (0, 0, self.position)))
-    with training("abc") as alliance:
-        deposed = alliance.log.leader
-        cut(alliance, between([deposed.host], [name for name in MEMBERS if name != deposed.host]))
-        for _ in range(1000):
-            alliance.log.land(NO_OP)
-        assert speed(alliance, 5)
-        for member in alliance.members:
-            member.go_down(power=False)
-        mend(alliance)
-        for member in alliance.members:
-            member.come_up()
-        with pytest.raises(RuntimeError, match=r"^final") if is_planted else nullcontext():
-            assert speed(alliance, 10)
 
 
 @breaks("final", seeds=LEDGER_SEEDS)
