@@ -187,9 +187,9 @@ def test_no_loop_of_restarts_can_put_the_check_off_for_ever(tmp_path) -> None:
         asyncio.run(restart())
 
 
-def test_records_are_checked_again_after_the_wait_for_the_log(monkeypatch) -> None:
+def test_records_are_checked_again_after_the_wait_for_the_log(tmp_path, monkeypatch) -> None:
     calls = mock.AsyncMock(mend_history=mock.Mock(), ask_the_log=mock.AsyncMock(return_value=[]))
     for name in "mend_history", "mend_with_mirror", "ask_the_log":
         monkeypatch.setattr(keeping, name, getattr(calls, name))
-    asyncio.run(keeping.keep_unfinished(mock.Mock(), asks=True))
+    asyncio.run(keeping.keep_unfinished(mock.Mock(credentials=str(tmp_path)), asks=True))
     assert [call[0] for call in calls.mock_calls][-2:] == ["ask_the_log", "mend_with_mirror"]

@@ -66,6 +66,8 @@ class _PutAwayError(Exception):
 class _Studies(OwnStudies):
     """What a job makes of the folder, without a table or a scan."""
 
+    is_in_a_pacs = False
+
     def __init__(self, past: Past, listing: Listing) -> None:
         self.selection, self.origin = Selection(past, NEWEST.arithmetic), "scans"
         files = {each.name: each.digest_file() for each in listing.studies}
