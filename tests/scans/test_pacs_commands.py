@@ -6,13 +6,16 @@ import io
 import json
 import shutil
 import signal
+import sys
 from collections.abc import Iterator
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
 from splitledger.config import pacs
 from splitledger.config.folder import RunFolder
+from tests import clusters
 from tests.alliance.kits import Kits
 from tests.clusters import signal_group, splitledger, train, wait_until
 from tests.scans.orthanc import (
@@ -28,6 +31,12 @@ from tests.scans.orthanc import (
 
 NAME, STUDIES = "hospital-0", range(32)
 SMALL = "studies = [24]", "trunk_servers = 1", "batch_size = 4", "in_flight = 2"
+HURRIED = """# The command, with as many tries of the PACS and shorter pauses between them.
+from splitledger.cli import program
+from splitledger.data import dicomweb
+dicomweb.PAUSES_S = [each / 100 for each in dicomweb.PAUSES_S]
+program()
+"""
 
 
 @pytest.fixture
@@ -102,7 +111,8 @@ def test_a_hospital_outlasts_its_pacs_and_drops_a_patient(tmp_path: Path, orthan
 
         orthanc.kill()
         assert files_with(kit.cache(NAME), theirs.StudyInstanceUID.encode())
-        done = splitledger("drop", kit.root, theirs.PatientID, "--wait-s", 200, status=1)
+        with mock.patch.object(clusters, "SPLITLEDGER", [sys.executable, "-c", HURRIED]):
+            done = splitledger("drop", kit.root, theirs.PatientID, "--wait-s", 200, status=1)
         assert "1 of their studies to train on" in done.stdout and "may now" not in done.stdout
         assert "may be incomplete" in done.stderr and "does not answer" in done.stderr
         assert not files_with(kit.root, theirs.StudyInstanceUID.encode())
