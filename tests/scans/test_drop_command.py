@@ -11,7 +11,9 @@ import pytest
 from msgspec.structs import replace
 from torch.utils.data import random_split
 
+from splitledger.audit.sources.feed import Feed
 from splitledger.config.files import write_toml
+from splitledger.config.folder import RunFolder
 from splitledger.config.job import Privacy
 from splitledger.config.node import load_node
 from splitledger.config.scans import Scans
@@ -28,8 +30,11 @@ from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import encode
 from splitledger.protocol.steps import private_digest
 from splitledger.results.describing import describe
+from splitledger.results.evaluation import command as evaluation
 from splitledger.results.evaluation.command import _may_share
+from splitledger.results.model import TrainedModel
 from splitledger.results.places import hospital_in
+from splitledger.results.trunks import OverTheWire
 from splitledger.storage.files import make_folder, part_path
 from splitledger.system.concurrency import Waits
 from tests.scans import test_growing_folders
@@ -134,6 +139,54 @@ def test_no_later_job_has_a_dropped_scan_whose_id_has_been_corrected(kit) -> Non
     assert kit.in_a_later_job() == {*range(40)} - {number} and kit.cached() == 39
 
 
+@pytest.mark.parametrize("side", ["training", "held_out"])
+@pytest.mark.parametrize("new_id", ["Q77", ""])
+def test_no_later_job_has_a_dropped_scan_whose_header_has_been_rewritten(kit, side, new_id) -> None:
+    kit.job = replace(kit.job, scans=replace(kit.job.scans, one_study_per_patient=True))
+    number = int(getattr(kit.join().own, side)[0].name[:3])
+    write_study(kit.folder, number, new_id)
+    kit.open()
+    kit.drop(f"P{number}")
+    assert kit.cached() == 39 and kit.in_a_later_job() == {*range(40)} - {number}
+
+
+def test_a_study_that_has_been_given_a_dropped_ones_name_stays(kit) -> None:
+    gone, other, *_ = kit.train()
+    (kit.folder / f"{other:03}.dcm").replace(kit.folder / f"{gone:03}.dcm")
+    assert kit.drop(f"P{gone}").studies == {"first": (1, 0)}
+
+
+def test_a_scan_of_no_job_leaves_the_cache_although_its_row_has_gone(kit) -> None:
+    write_study(kit.folder, 3, "")
+    kit.give_ids({3: "T1"})
+    kit.open()
+    kit.remove("003.dcm")
+    kit.drop("T1", anyway=True)
+    assert kit.cached() == 39
+
+
+@pytest.mark.parametrize("epsilon", [None, 1.0])
+@pytest.mark.parametrize("given", ["P5", "Q77"])
+def test_another_export_of_a_dropped_patients_picture_goes_too(kit, given, epsilon) -> None:
+    write_study(kit.folder, 5, "Q77")
+    (kit.folder / "005.dcm").replace(kit.folder / "006.dcm")
+    write_study(kit.folder, 5, "P5")
+    kit.job = replace(kit.job, privacy=Privacy(label_epsilon=epsilon))
+    kit.join()
+    assert sum(kit.drop(given).studies["first"]) == 2
+    assert kit.in_a_later_job() == {*range(40)} - {5, 6}
+
+
+def test_a_placeholder_file_takes_no_other_patient_along(kit) -> None:
+    write_study(kit.folder, 0, "")
+    for number in range(1, 12):
+        shutil.copy(kit.folder / "000.dcm", kit.folder / f"{number:03}.dcm")
+    kit.give_ids({number: f"T{number}" for number in range(12)})
+    kit.join()
+    assert sum(kit.drop("T5").studies["first"]) == 1
+    assert kit.in_a_later_job() == {*range(40)} - {5}
+
+
 def test_a_study_with_no_id_but_its_header_goes_with_the_study_that_has_both(kit) -> None:
     for number in 5, 6, 7:
         write_study(kit.folder, number, "H1")
@@ -236,6 +289,62 @@ def test_an_item_that_repeats_another_stays_out_of_the_validation_after_a_drop(k
     assert (now.digest, now.own.sides().scored) == (first.digest, first.own.sides().scored)
 
 
+@pytest.mark.parametrize("change", ["dropped", "deleted too", "added"])
+def test_a_copy_that_has_been_corrected_stays_out_when_other_items_change(kit, change) -> None:
+    with_a_dataset(kit, "in_two")
+    kit.job = replace(kit.job, privacy=Privacy(label_epsilon=1.0))
+    ITEMS[11], IDS[77] = 10, 10
+    first = kit.join()
+    ITEMS[11] = 77
+    ITEMS.insert(25, 40) if change == "added" else kit.drop("P20")
+    if change == "deleted too":
+        ITEMS.remove(20)
+    for _ in range(2):
+        now = kit.join()
+        assert (now.digest, now.own.sides().scored) == (first.digest, first.own.sides().scored)
+
+
+def with_two_readings(hospital: str) -> tuple:
+    training, held_out = in_two(hospital)
+    at = ITEMS.index(20)
+    return [*training[: at + 1], training[at] | {"label": [1, 1]}, *training[at + 1 :]], held_out
+
+
+def dealt_and_repeated(hospital: str) -> tuple:
+    training, held_out = dealt_in_two(hospital)
+    return [each for each in training for _ in range(1 + each["label"][0])], held_out
+
+
+@pytest.mark.parametrize("change", ["dropped", "added"])
+@pytest.mark.parametrize("function", ["with_two_readings", "dealt_and_repeated"])
+def test_items_with_the_same_picture_keep_their_places_when_they_shift(kit, function, change):
+    with_a_dataset(kit, function)
+    if function == "dealt_and_repeated":
+        kit.job = replace(kit.job, privacy=Privacy(label_epsilon=1.0))
+    first = kit.join()
+    if change == "dropped":
+        kit.drop(gone := first.own.training[0].patient)
+        ITEMS.remove(int(gone[1:]))
+    else:
+        ITEMS.insert(0, 40)
+    for _ in range(3):
+        now = kit.join()
+        assert (now.digest, now.own.sides().scored) == (first.digest, first.own.sides().scored)
+
+
+def in_two(hospital: str) -> tuple:
+    return items(hospital)[:-10], items(hospital)[-10:]
+
+
+@pytest.mark.parametrize("function", ["items", "in_two"])
+@pytest.mark.parametrize("number", [5, 35])
+def test_an_item_that_was_dropped_before_the_job_stays_out_of_it(kit, function, number) -> None:
+    with_a_dataset(kit, function)
+    kit.drop(f"P{number}")
+    first, now = kit.join(), kit.open()
+    assert (now.digest, now.own.sides().scored) == (first.digest, first.own.sides().scored)
+
+
 def test_a_patient_of_the_test_dataset_is_found_and_leaves_the_cache(kit) -> None:
     with_a_dataset(kit, "dealt_in_three")
     (own := kit.join().own).turn_to_the_test()
@@ -321,6 +430,25 @@ def test_a_command_knows_the_drops_that_a_restored_kit_has_elsewhere(kit, restor
     hospital_in(kit.home, None)
     assert kit.cached() == 39
     assert held_out not in [study.name for study in kit.open().own.held_out]
+
+
+@pytest.mark.parametrize("command", ["evaluate", "replay"])
+def test_no_study_is_sent_while_the_mirror_may_have_a_later_drop(kit, monkeypatch, command):
+    (kit.home / "mirror").rmdir()
+    model = mock.Mock(config=kit.config, trunk=mock.Mock(OverTheWire))
+    model.require_every_drop = lambda: TrainedModel.require_every_drop(model)
+
+    async def models_in(*_):
+        yield model
+
+    monkeypatch.setattr(evaluation, "models_in", models_in)
+    with pytest.raises(BadInputError, match="mirror cannot be checked"):
+        if command == "replay":
+            Feed.recomputer(model, kit.job)
+        else:
+            asyncio.run(evaluation.of_hospitals(RunFolder(kit.home), None, None, (), None, print))
+    make_folder(kit.home / "mirror")
+    model.require_every_drop()
 
 
 def test_a_scan_that_is_decoded_during_its_drop_does_not_stay_cached(kit, monkeypatch) -> None:

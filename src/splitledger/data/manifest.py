@@ -32,8 +32,8 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
     rows: tuple[bytes, ...]  # the file that each of its rows names, or else its item's name
     files: tuple[bytes, ...]  # the digests of its views, as they are stored
     patients: tuple[bytes, ...]  # every ID that it has for its patient
-    picture: bytes = b""  # with the next, as the fingerprint had them, if it is trained on
-    labels: bytes = b""
+    picture: bytes = b""  # as a fingerprint has it, if it has been read
+    labels: bytes = b""  # likewise, if it is trained on
     images: bytes = b""  # `Archived.marks` of its views
 
     def is_of(self, marks: Set[bytes]) -> bool:

@@ -43,7 +43,7 @@ from splitledger.errors import BadInputError, DroppedError, FatalError, Unanswer
 from splitledger.learning import draws
 from splitledger.learning.orders import by_marks
 from splitledger.learning.studies import Batch, Floats, Identity, Indices, Studies
-from splitledger.protocol.steps import digest
+from splitledger.protocol.steps import digest, private_digest
 
 log = logging.getLogger(__name__)
 
@@ -132,10 +132,7 @@ class OwnStudies:
         if self._wanted.arithmetic <= FOURTH.arithmetic:
             self._repeated = copies.of_one_patient
             return
-        stayed: dict[bytes, bool] = {}  # by row, unless a `Dataset`'s items may have moved
-        is_dropping_items = self._scans.dataset and selection.patients
-        if first and first.lengths == self._listing.lengths and not is_dropping_items:
-            stayed = dict.fromkeys(first.copies, False) | {e.rows[0]: True for e in first.training}
+        stayed = selection.stayed()
         gone = {first.training[place].picture for place in selection.gone} if first else set()
         left = copies.once(lambda each: stayed.get(self._row_of(each)), gone, self._past.secret)
         names = {study.name for study in left}
@@ -174,13 +171,17 @@ class OwnStudies:
             found = Entry(rows, files, selection.patients_of(study, self.known), *content)
             return replace(found, images=b"".join(view.images for view in study.views))
 
+        def picture(study: Study) -> bytes:
+            is_read = all(view.name in self.known for view in study.views)
+            return private_digest(self._past.secret, *self._marks([study])) if is_read else b""
+
         trained = {study.name for study in self.training}
         listed = (
             each for each in (*listing.studies, *listing.skipped) if each.name in listing.rows
         )
         places = enumerate(self.by_place)
         training = [entry(s, *contents[at]) if s else earlier.training[at] for at, s in places]
-        others = [entry(study) for study in listed if study.name not in trained]
+        others = [entry(study, picture(study)) for study in listed if study.name not in trained]
         # A held-out study that is away may come back, and one that is dropped must stay known.
         here = {file for each in (*training, *others) for file in each.files}
         rows = {row for each in (*training, *others) for row in each.rows if self._scans.folder}
@@ -190,7 +191,8 @@ class OwnStudies:
         unread = earlier.unread.union(selection.marks_of_rows(listing.unread_rows))
         is_as_long = listing.lengths == earlier.lengths  # or only their pictures tell the items
         lengths = listing.lengths if is_as_long else ()
-        copies = earlier.copies.union(map(self._row_of, self._copies))
+        away = earlier.copies if self._scans.folder else ()  # an item's name may be another's now
+        copies = frozenset([*away, *map(self._row_of, self._copies)])
         return Manifest(training, others, unread, lengths, self._balance, copies=copies)
 
     def close_gaps(self) -> None:

@@ -10,8 +10,9 @@ too many costs a job one study, and to miss one breaks the promise to a patient.
 
 import collections
 import contextlib
+import functools
 import logging
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -30,11 +31,14 @@ log = logging.getLogger(__name__)
 
 _UNLABELLED = Wanted((), Findings(), (1, 1, 1), is_for_a_test=True, needs_splits=False)
 
+_Theirs = tuple[bytes, Entry]  # a study with its patient
+
 
 class Found(NamedTuple):
     patients: frozenset[bytes]  # those whose very ID a study has
     scans: frozenset[Scan]
     doubt: str  # why there may be more
+    is_stray: Callable[[bytes | None], bool]  # whether no study has this file any more
 
 
 class _Present(NamedTuple):
@@ -58,16 +62,52 @@ def find_scans(
     present, doubt = _present_in(scans, hospital) if scans else ([], "")
     search = _Search(present, secret, given)
     found = frozenset(patient for patient, _ in theirs) | search.named
+    placeholders = {mark for each in manifests for mark in _placeholders_in(each)}
 
-    owners = collections.defaultdict[bytes, set[bytes]](set)  # by row and by file
-    for patient, entry in (now := [*search.studies()]):
-        for mark in *entry.rows, *entry.files:
-            owners[mark].add(patient)
-    for entry in entries if owners else ():
-        marks = *entry.rows, *entry.files
-        theirs += [(patient, entry) for mark in marks for patient in owners.get(mark, ())]
-    files = {(patient, file) for patient, entry in (*theirs, *now) for file in entry.files}
-    return Found(found, frozenset(files | search.aliases), doubt)
+    def linked(studies: list[_Theirs], by: Callable[[Entry], tuple[bytes, ...]]) -> list[_Theirs]:
+        owners = collections.defaultdict[bytes, set[bytes]](set)
+        for patient, entry in studies:
+            for mark in {*by(entry)} - placeholders - {b""}:
+                owners[mark].add(patient)
+        return [(patient, e) for e in entries for mark in by(e) for patient in owners.get(mark, ())]
+
+    now = [*search.studies()]
+    now += search.rewritten(theirs, manifests, {row for _, entry in now for row in entry.rows})
+    theirs += linked(now, lambda entry: (*entry.rows, *entry.files))
+    theirs += linked(theirs, lambda entry: (entry.picture,))
+    ids = {*given, *(other for _, other in search.aliases)}
+    files = {
+        (patient, file)
+        for patient, entry in (*theirs, *now)
+        for file in entry.files
+        if file not in placeholders or ids.isdisjoint(entry.patients)  # as nothing else names it
+    }
+    is_stray = (lambda _: False) if scans and scans.dicomweb else _strays(entries, present, secret)
+    return Found(found, frozenset(files | search.aliases), doubt, is_stray)
+
+
+def _placeholders_in(listed: Manifest) -> set[bytes]:
+    """Returns the files and pictures that so many patients have that they are nobody's."""
+    whose = collections.defaultdict[bytes, set[bytes]](set)
+    for entry in *listed.training, *listed.others:
+        for mark in *entry.files, entry.picture:
+            whose[mark].update(entry.patients[:1])
+    return {mark for mark, ids in whose.items() if len(ids) > MOST_ALIASES}
+
+
+def _strays(
+    entries: list[Entry], present: list[_Present], secret: bytes
+) -> Callable[[bytes | None], bool]:
+    """Returns a test for the files of no job and no row, of which nothing names the patient."""
+    listed = {file for entry in entries for file in entry.files}
+
+    @functools.cache
+    def unlisted() -> set[bytes]:
+        rows = {row for entry in entries for row in entry.rows}
+        others = (e for e in present if not any(mark_of_row(secret, r) in rows for r in e.rows))
+        return {file for study in others for file in _digests_of(study.files)}
+
+    return lambda file: file not in listed and file not in unlisted()
 
 
 def _present_in(scans: Scans, hospital: str) -> tuple[list[_Present], str]:
@@ -101,7 +141,7 @@ class _Search:
     """Follows the links from the given IDs to the studies that have others."""
 
     def __init__(self, present: list[_Present], secret: bytes, given: Mapping[bytes, str]) -> None:
-        self._secret, self._given = secret, given
+        self._present, self._secret, self._given = present, secret, given
         spelt = {each for study in present for each in study.ids}
         marks = {each: mark_of_patient(secret, each) for each in spelt}
         # Each study with its IDs' marks, and with the spelling of the one that overrules.
@@ -135,7 +175,7 @@ class _Search:
                 elif len(under[other]) <= MOST_ALIASES:
                     self._shared.append((patient, other))
 
-    def studies(self) -> Iterator[tuple[bytes, Entry]]:
+    def studies(self) -> Iterator[_Theirs]:
         """Yields each of their studies with its patient."""
         by_any, by_first, by_form = (
             collections.defaultdict[object, set[bytes]](set) for _ in "123"
@@ -158,7 +198,26 @@ class _Search:
                 log.warning(words, spelt, self._given[patient])
             for patient in sure | alike:
                 rows = tuple(mark_of_row(self._secret, each) for each in study.rows)
-                yield patient, Entry(rows, _digests_of(study.files), ())
+                yield patient, Entry(rows, _digests_of(study.files), (*ids,))
+
+    def rewritten(
+        self, theirs: list[_Theirs], manifests: Sequence[Manifest], found: set[bytes]
+    ) -> Iterator[_Theirs]:
+        """Yields the studies in the rows that a job has as theirs, and that have other IDs now.
+
+        A header that is rewritten changes its file too, so only the row still names that scan.
+        """
+        whose = {row: pair for pair in theirs for row in pair[1].rows if row not in found}
+        for study in self._present if whose else ():
+            rows = tuple(mark_of_row(self._secret, each) for each in study.rows)
+            for patient, then in {whose[row] for row in rows if row in whose}:
+                files = _digests_of(study.files)
+                jobs = ([*each.training, *each.others] for each in manifests)
+                # If that job knows the file, it is unchanged, or another study has been renamed.
+                if not any(e.is_of({*files}) for job in jobs if then in job for e in job):
+                    words = "Warning: %s is dropped too, as a job has it as a study of %r."
+                    log.warning(words, study.rows[0], self._given[patient])
+                    yield patient, Entry(rows, files, ())
 
 
 def _digests_of(files: Study | list[bytes]) -> tuple[bytes, ...]:

@@ -55,6 +55,7 @@ class Selection:
         self._mark = functools.cache(functools.partial(mark_of_row, past.secret))
         self._listed: list[Entry] = []
         self._dropped_rows: set[bytes] = set()
+        self._items: dict[Entry, str] | None = None  # their names now, if they may have moved
         if listed := self._manifest:
             training = ((each, place in self.gone) for place, each in enumerate(listed.training))
             others = ((each, each.is_of(self._marks)) for each in listed.others)
@@ -132,22 +133,40 @@ class Selection:
         They may have moved, also to another `Dataset`, as `random_split` deals all anew once one
         comes or goes. So `read` gives those of the test, or the others. None means that none has.
         """
-        if not self._manifest or (lengths == self._manifest.lengths and not self._dropped_rows):
+        # An item that was dropped before the job began is counted in its lengths, but not listed.
+        has_dropped = self._dropped_rows or (self.patients and len(self._listed) < sum(lengths))
+        if not self._manifest or (lengths == self._manifest.lengths and not has_dropped):
             return None
         trained, named = {*self._manifest.training}, self._items_by_entry(items := read(False))
         if any(entry in trained and entry not in named for entry in self._listed):
             named = self._items_by_entry({**items, **read(True)})
-        found = (entry for entry in self._listed if entry in named)
+        found, self._items = (entry for entry in self._listed if entry in named), named
         trained.update(each for each in self._listed if each.rows[0] in self._manifest.copies)
         return {named[entry]: "train" if entry in trained else "val" for entry in found}
+
+    def stayed(self) -> dict[bytes, bool]:
+        """Returns, by its first row, whether a study was trained on or left out as a copy."""
+        if not (first := self._manifest):
+            return {}
+        stayed = dict.fromkeys(first.copies, False) | {e.rows[0]: True for e in first.training}
+        if self._items is None:
+            return stayed
+        trained = {*first.training}
+        known = ((e, name) for e, name in self._items.items() if e.rows[0] in stayed)
+        return {self._mark(name): entry in trained for entry, name in known}
 
     def _items_by_entry(self, items: Mapping[str, ItemKey]) -> dict[Entry, str]:
         """Matches by name and content, then by content, and then a corrected item by its name."""
         found = {name: (file, self.marks_of([who])) for name, (file, who) in items.items()}
         names, named = {self._mark(name): name for name in found}, dict[Entry, str]()
+        twins = collections.defaultdict[object, list[Entry]](list)
         for entry in self._listed:
-            if found.get(name := names.get(entry.rows[0], "")) == (entry.files[0], entry.patients):
-                named[entry] = name
+            twins[entry.files[0], entry.patients].append(entry)
+        for key, count in collections.Counter(found.values()).items():
+            same = {e: at for e in twins[key] if found.get(at := names.get(e.rows[0], "")) == key}
+            # Twins may differ in their labels. If they have shifted, their order tells them apart.
+            if len(same) == count or len(twins[key]) != count:
+                named |= same
         for compared in slice(2), slice(1):  # as its patient's ID may have been corrected
             free, taken = collections.defaultdict[object, list[str]](list), {*named.values()}
             for name in reversed([name for name in found if name not in taken]):

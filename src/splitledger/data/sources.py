@@ -480,7 +480,7 @@ def list_dataset(
         identifiers.require_no_serial_numbers(origin, finding, said, scans)
     listing = Listing(origin, studies, problems, names, doubts=doubts.noted, skipped=unread)
     rows = {each.name: [each.name] for each in studies}
-    late = 0 if chosen is None or selection.gone else sum(lengths) - len(chosen)
+    late = 0 if chosen is None or selection.patients else sum(lengths) - len(chosen)
     return listing._replace(rows=rows, lengths=lengths, late=late)
 
 

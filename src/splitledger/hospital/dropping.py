@@ -51,11 +51,25 @@ _OF_A_CHECKPOINT = "checkpoint", "snapshots", RESUMES  # the tables that a drop 
 
 def gather_lists(config: NodeConfig) -> None:
     """Gives the credentials every drop that the kit has anywhere. Commands do this first."""
-    if config.scans and Credentials(Path(config.credentials)).secret_file.exists():
-        with ThreadPoolExecutor(1) as thread:  # as the caller may be in an event loop
-            trouble = thread.submit(asyncio.run, spread_lists(config)).result()
-        if trouble:
-            log.warning("Warning: the mirror cannot be checked for later drops: %s", trouble)
+    if trouble := _gathered(config, MIRROR_EVERY_S):
+        log.warning("Warning: the mirror cannot be checked for later drops: %s", trouble)
+
+
+def require_every_list(config: NodeConfig) -> None:
+    """Comes before a command sends studies, as a kit cannot tell that it is from a backup."""
+    if trouble := _gathered(config, FAILING_APART_S):
+        raise BadInputError(
+            "No study is sent, because the mirror cannot be checked for dropped patients: "
+            f"{trouble}. Repair the mirror. If it is lost, set `mirror` to another folder, and "
+            "repeat any `splitledger drop` that is later than the backup that this kit came from."
+        )
+
+
+def _gathered(config: NodeConfig, patience_s: float) -> str:
+    if not (config.scans and Credentials(Path(config.credentials)).secret_file.exists()):
+        return ""
+    with ThreadPoolExecutor(1) as thread:  # as the caller may be in an event loop
+        return thread.submit(asyncio.run, spread_lists(config, patience_s)).result()
 
 
 async def spread_lists(config: NodeConfig, patience_s: float = MIRROR_EVERY_S) -> str:
@@ -80,8 +94,15 @@ async def spread_lists(config: NodeConfig, patience_s: float = MIRROR_EVERY_S) -
     return trouble
 
 
-def clear_caches(configs: Sequence[NodeConfig], marks: Set[bytes]) -> None:
-    """Deletes the scans with these IDs or files from the caches of one hospital's jobs."""
+def clear_caches(
+    configs: Sequence[NodeConfig],
+    marks: Set[bytes],
+    is_stray: Callable[[bytes | None], bool] = lambda file: False,
+) -> None:
+    """Deletes the scans with these IDs or files from the caches of one hospital's jobs.
+
+    A stray file's scan goes too, as it may be anybody's.
+    """
     from splitledger.data.cache import Cache, Known  # `serve` seldom needs NumPy
     from splitledger.data.selection import mark_of_digest
 
@@ -89,7 +110,7 @@ def clear_caches(configs: Sequence[NodeConfig], marks: Set[bytes]) -> None:
 
     def is_theirs(scan: Known) -> bool:
         in_header = scan.patient and mark_of_digest(secret, scan.patient)
-        return scan.file in marks or in_header in marks
+        return scan.file in marks or in_header in marks or is_stray(scan.file)
 
     for cache in filter(None, {each.scans.of(each.name).cache for each in configs if each.scans}):
         Cache(cache).delete(is_theirs)

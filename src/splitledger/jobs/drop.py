@@ -115,7 +115,7 @@ def drop(config: NodeConfig, ids: Sequence[str], anyway: bool, wait_s: float) ->
         _take(job, _on_its_disk(job) if dropping.is_due(job.credentials) else None)
     idle, awaited = _take_in(kit, others := [job for job in jobs if job not in over], wait_s)
     doubts = [found.doubt, *(_UNLISTED.format(job.name) for job in others if not job.listed)]
-    dropping.clear_caches([kit, *(job.config for job in jobs)], theirs)
+    dropping.clear_caches([kit, *(job.config for job in jobs)], theirs, found.is_stray)
     counts = {job.name: _counts(job.listed, theirs) for job in jobs if job.listed}
     return Dropped(
         counts, idle, awaited, _lacking_in(own.folder), " ".join(filter(None, doubts)), len(unknown)

@@ -24,6 +24,7 @@ from splitledger.config.scans import Window
 from splitledger.data import sides
 from splitledger.data.opening import findings_of
 from splitledger.errors import BadInputError, FatalError
+from splitledger.hospital.dropping import require_every_list
 from splitledger.hospital.remade import remade_part, warn_of_remade
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
@@ -78,6 +79,11 @@ class TrainedModel(OwnModel):
 
     def _window(self) -> Window:
         return _window_of_training(self.config)
+
+    def require_every_drop(self) -> None:
+        """Raises if the hospital's studies would go to a server while a drop may be unknown."""
+        if isinstance(self.trunk, OverTheWire):
+            require_every_list(self.config)
 
     def for_own_eyes(self) -> "TrainedModel":
         """Returns the model without the findings that only the noise of `label_epsilon` trained.

@@ -40,6 +40,8 @@ async def rechecked(model: TrainedModel, trunk_part: bytes | None = None) -> Tra
         model, _ = mended(model)
     if not is_in_doubt(model):
         return model
+    if trunk_part is None:
+        model.require_every_drop()
     config = model.config
     try:
         credentials, state = Credentials(Path(config.credentials)), Path(config.state)

@@ -17,7 +17,7 @@ from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
 from splitledger.errors import FatalError
 from splitledger.hospital.boundary import Boundary
-from splitledger.hospital.dropping import gather_lists
+from splitledger.hospital.dropping import gather_lists, require_every_list
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.gate import Gate
 from splitledger.hospital.home import stop_if_hopeless
@@ -60,6 +60,7 @@ class Feed(contextlib.ExitStack):
 
     def recomputer(self, job: Job) -> Recomputer:
         """`job` is the log's, which has this hospital's own count of studies."""
+        require_every_list(self.config)
         self._gate.require(with_labels=True)  # as a step's gradients leave again
         servers, patience_s = Servers(self.network, random.Random()), (math.inf, _PATIENCE_S)
         servers.note_voters(self._last_news.voters, self._last_news.together)

@@ -68,6 +68,7 @@ class Side(NamedTuple):
                 tell(f"{self.root} predicts the studies of {(name := model.config.name)}")
                 if not places.has_several_nodes(folder) and has_declined(model.config):
                     raise BadInputError(HAS_DECLINED)
+                model.require_every_drop()
                 own = site.unseen(await site.predicted(await rechecked(model), split), behind)
                 found[name] = site.for_own_eyes(own)
         return found

@@ -80,6 +80,8 @@ async def of_hospitals(
                     raise BadInputError(HAS_DECLINED)
                 if model.chosen.snapshot.final and (noted := _as_scored(config)):
                     return noted
+            if not is_once:  # `serve` has just followed the log, and no mirror may stop the queue
+                model.require_every_drop()
             predicted = site.unseen(await site.predicted(await rechecked(model), split), behind)
             evaluated, shown = site.measured(predicted, specificities), site.for_own_eyes(predicted)
             sites.append(evaluated if shown is predicted else site.measured(shown, specificities))
