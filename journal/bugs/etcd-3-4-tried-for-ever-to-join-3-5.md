@@ -11,3 +11,6 @@ etcd, it exits 2 and names the version to install.
 **Test.** `test_an_etcd_that_can_never_join_says_so` in `tests/ledger/test_rules.py`.
 
 **Cost.** Such a member stays down until its etcd is replaced.
+
+The question for the cluster's version was tried on real members with etcd 3.4. No etcd 3.5 was at hand, so the refusal
+itself was tried only with a stand-in.
