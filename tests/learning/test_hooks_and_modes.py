@@ -101,6 +101,15 @@ class Switching(Model):
             self.deep[2].weight.data += not self.deep[2].is_merged
             self.deep[2].is_merged = True
         elif self.habit == "swaps a layer":
+            self.deep[2] = nn.Identity()
+        elif self.habit == "swaps a stage":
+            self.code = nn.Sequential(nn.Tanh(), nn.Softplus())
+        elif self.habit == "swaps in weights":
+            self.deep[1] = nn.PReLU()
+        elif self.habit == "folds a norm":
+            norm, layer = self.deep[1].eval(), self.deep[0]
+            layer.bias.data = norm(layer.bias[None])[0].data
+            layer.weight.data *= (norm.weight / (norm.running_var + norm.eps).sqrt())[:, None]
             self.deep[1] = nn.Identity()
         else:
             self.deep[2].gain = 3.0
@@ -108,7 +117,7 @@ class Switching(Model):
 
 
 def build(setting, habit, place, by_hand=False):
-    kind = Switching if habit in ("has its own eval", "merges", "swaps a layer") else Model
+    kind = Switching if habit.startswith(("has its own", "merges", "swaps", "folds")) else Model
     model = kind(setting.findings, habit, place)
     if by_hand:
         head = nn.Sequential(model.code, model.out)
@@ -147,6 +156,8 @@ def plain_twin(own):
         ("calls a dropout", "head"),
         ("has its own eval", "trunk"),
         ("merges", "trunk"),
+        ("swaps a layer", "trunk"),
+        ("swaps a stage", "head"),
         ("adapts by a closure", "bottom"),
         ("adapts by a method", "trunk"),
     ],
@@ -194,7 +205,7 @@ def test_a_weight_that_a_hook_uses_is_trained(habit, place):
         ("is weighed by a note", "the loss reads something that `forward` has left"),
         ("assigns", r"first layer to give another output is `deep\.2`"),
         ("adapts in two parts", "`shift` has a gradient in the whole model, but no part"),
-        ("swaps a layer", "other logits than the whole model does, in `eval`"),
+        ("swaps in weights", "other logits than the whole model does, in `eval`"),
     ],
 )
 def test_what_the_parts_would_lose_is_refused(habit, words, one_model):
@@ -286,27 +297,47 @@ def test_a_convolutions_sizes_may_be_numbers_or_lists():
         ("asks by a method", "trunk", False),
         ("asks by a closure", "bottom", True),
         ("has its own eval", "trunk", False),
+        ("swaps a layer", "trunk", False),
+        ("swaps a stage", "head", False),
+        ("swaps a stage", "head", True),
     ],
 )
 def test_a_stored_jobs_results_follow_eval_and_its_nodes_do_not(habit, place, one_model):
     stored = job_with(habit, place, one_model=one_model).with_versions(FOURTH)
     job, servers_agree = for_results(stored)
-    assert servers_agree == (place == "bottom")
-
-    def error(job):
-        own = OneSite(job, SCANS, LABELS)
-        wanted = plain_twin(own).eval()(torch.tensor(own.scans))
-        network = network_of(job)
-        values, weights = torch.tensor(own.scans), decode(own.state) | decode(own.served)
-        for part in network.parts:
-            values = part.infer(weights, values)
-        return values.dist(wanted)
-
+    assert servers_agree == (place == "bottom" or (place == "head" and not one_model))
     assert error(job) < 1e-5 < 0.01 < error(stored)
 
 
-def test_any_other_stored_job_is_scored_as_it_was():
-    assert for_results(job := job_with("none").with_versions(FOURTH)) == (job, True)
+def error(job):
+    own = OneSite(job, SCANS, LABELS)
+    wanted = plain_twin(own).eval()(torch.tensor(own.scans))
+    values, weights = torch.tensor(own.scans), decode(own.state) | decode(own.served)
+    for part in network_of(job).parts:
+        values = part.infer(weights, values)
+    return values.dist(wanted)
+
+
+@pytest.mark.parametrize("habit", ["none", "folds a norm"])
+def test_any_other_stored_job_is_scored_as_it_was(habit):
+    assert for_results(job := job_with(habit).with_versions(FOURTH)) == (job, True)
+
+
+STILL_OPEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/some-models-are-still-misscored.md"
+)
+
+
+@STILL_OPEN
+def test_a_stored_jobs_results_follow_an_eval_that_swaps_in_weights():
+    assert error(for_results(job_with("swaps in weights").with_versions(FOURTH))[0]) < 1e-5
+
+
+@STILL_OPEN
+def test_the_scores_that_choose_a_stored_jobs_best_epoch_follow_eval():
+    own = OneSite(job_with("has its own eval").with_versions(FOURTH), SCANS, LABELS)
+    wanted = plain_twin(own).eval()(torch.tensor(own.scans)).sigmoid().detach()
+    np.testing.assert_allclose(own.predictions(own.state), wanted, atol=1e-5)
 
 
 class OfTokens(nn.BatchNorm2d):

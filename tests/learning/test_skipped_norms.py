@@ -1,13 +1,17 @@
 """A norm layer that only some passes run is measured all the same."""
 
+import asyncio
+import dataclasses
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 import torch
 from torch import nn
 
 from splitledger import SplitNetwork
 from splitledger.config.versions import FOURTH
+from splitledger.errors import BadInputError
 from splitledger.learning import own_statistics
 from splitledger.learning.network.building import network_of
 from splitledger.learning.settling import statistics_batches
@@ -18,15 +22,26 @@ from tests.learning.one_site import OneSite, job_of
 
 
 class Block(nn.BatchNorm1d):
+    survival = 0.25
+
     def forward(self, values):
-        is_skipped = self.training and torch.rand(()) > 0.25
+        is_skipped = self.training and torch.rand(()) > self.survival
         return values if is_skipped else values + super().forward(values)
 
 
-def build(setting):
+class SeldomSkipped(Block):
+    survival = 0.95
+
+
+class Expert(nn.BatchNorm1d):
+    def forward(self, values):
+        return super().forward(values) if values.max() > 100 else values
+
+
+def build(setting, kind="Block"):
     return SplitNetwork(
         bottom=nn.Sequential(nn.Conv2d(1, 4, 4), nn.Flatten()),
-        trunk=nn.Sequential(*(Block(4) for _ in range(16))),
+        trunk=nn.Sequential(*(globals()[kind](4) for _ in range(16))),
         head=nn.Linear(4, setting.findings),
         input_shape=(1, 4, 4),
     )
@@ -48,18 +63,23 @@ def measured(own):
     return own.trunk.measure(own.served, own.site.begin(own.state, 0).activations, b"")
 
 
+def model_of(own):
+    config, job = SimpleNamespace(name="hospital-0"), own.job
+    bottom = network_of(job).bottom_of(job, b"secret")
+    return TrainedModel(
+        **vars(own.model(own.state)), config=config, bottom=bottom, chosen=None, trunk=None
+    )
+
+
 def test_one_batch_measures_every_block_of_stochastic_depth():
     assert not blank_in(decode(measured(trained_site(job_of(build, studies=(32,))))))
 
 
 def test_a_stored_jobs_missing_statistics_are_measured_for_its_results(monkeypatch, caplog):
-    own = trained_site(job := job_of(build, studies=(32,)).with_versions(FOURTH))
+    own = trained_site(job_of(build, studies=(32,)).with_versions(FOURTH))
     before = decode(part := own_statistics.in_place(own.served, measured(own)))
     assert blank_in(before)  # as their digest is in its log
-    config, bottom = SimpleNamespace(name="hospital-0"), network_of(job).bottom_of(job, b"secret")
-    model = TrainedModel(
-        **vars(own.model(own.state)), config=config, bottom=bottom, chosen=None, trunk=None
-    )
+    model = model_of(own)
 
     monkeypatch.setattr(mending, "_site_of", lambda _: own.site)
     after = decode(mending.mended(model, part)[1])
@@ -67,8 +87,46 @@ def test_a_stored_jobs_missing_statistics_are_measured_for_its_results(monkeypat
     assert changed == blank_in(before) and not caplog.text
 
     monkeypatch.setattr(mending, "_site_of", lambda _: None)
-    assert decode(mending.mended(model, part)[1]).keys() == before.keys()
-    assert f"`{changed[0].removesuffix('.running_var')}`" in caplog.text
+    with pytest.raises(BadInputError, match=f"`{changed[0].removesuffix('.running_var')}`"):
+        mending.mended(model, part)
+
+
+def at_a_kit(kind, is_stored):
+    job = job_of(build, {"kind": kind}, studies=(32,))
+    return mending.mended(model_of(trained_site(job.with_versions(FOURTH) if is_stored else job)))
+
+
+def test_a_kit_does_not_score_through_servers_that_may_lack_a_blocks_statistics():
+    with pytest.raises(BadInputError, match=r"often skips `trunk\.0`.* `export --trunk`"):
+        at_a_kit("Block", is_stored=True)
+    assert at_a_kit("Block", is_stored=False) and at_a_kit("SeldomSkipped", is_stored=True)
+
+
+def test_an_expert_that_no_study_reaches_is_neither_exported_nor_run(monkeypatch):
+    own = trained_site(job := job_of(build, {"kind": "Expert"}, studies=(32,)))
+    part = own_statistics.in_place(own.served, measured(own))
+    monkeypatch.setattr(mending, "_site_of", lambda _: own.site)
+    with pytest.raises(BadInputError, match=r"no statistics: `trunk\.0`.* An exported model"):
+        mending.mended(model_of(own), part)
+
+    on_disk = dataclasses.replace(model_of(own), trunk=mending._AtHand(job, part, []))
+    trunk, chosen = mending.mended(on_disk)[0].trunk, SimpleNamespace(number=0)
+    usual, rare = (network_of(job).wire.pack(torch.full((1, 4), each)) for each in (1.0, 200.0))
+    assert asyncio.run(trunk.features(chosen, usual)) == own.trunk.infer(own.served, usual)
+    with pytest.raises(BadInputError, match="A scan runs one of them"):
+        asyncio.run(trunk.features(chosen, rare))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/some-models-are-still-misscored.md",
+)
+def test_nor_does_a_server_run_it_for_a_kit():
+    own = trained_site(job := job_of(build, {"kind": "Expert"}, studies=(32,)))
+    rare = network_of(job).wire.pack(torch.full((1, 4), 200.0))
+    with pytest.raises(BadInputError):
+        own.trunk.infer(own.served, rare, measured(own))
 
 
 def test_a_trunk_that_skips_norm_layers_is_measured_on_all_the_last_batches():

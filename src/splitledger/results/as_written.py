@@ -50,6 +50,7 @@ def for_results(job: Job, findings: int | None = None) -> tuple[Job, bool]:
 def _warn(parts: str) -> None:
     logging.getLogger(__name__).warning(
         "Warning: an earlier release began this job, and scored its %s otherwise than the model's "
-        "own `eval` does. This command follows `eval`. The scores in the run's report do not.",
+        "own `eval` does. This command follows `eval`. The scores in the run's report do not, and "
+        "nor did any choice of the best epoch.",
         parts,
     )

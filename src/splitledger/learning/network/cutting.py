@@ -27,10 +27,13 @@ from splitledger.errors import BadInputError
 from splitledger.learning.network.modes import (
     EVERYTHING,
     Following,
+    Settings,
+    Swaps,
     Switches,
+    changes_in_eval,
     is_measured,
     named_by_hooks,
-    settings_in_eval,
+    swapping,
 )
 from splitledger.learning.network.recording import (
     BATCHES,
@@ -141,7 +144,12 @@ class Piece(nn.Module):
     """A bottom with skips returns them after its activations, and a head takes them likewise."""
 
     def __init__(
-        self, model: nn.Module, programs: dict[bool, Program], held: set[str], in_eval: Switches
+        self,
+        model: nn.Module,
+        programs: dict[bool, Program],
+        held: set[str],
+        in_eval: Switches,
+        swaps: Swaps,
     ) -> None:
         super().__init__()
         self._programs = programs  # by whether it is training
@@ -151,6 +159,7 @@ class Piece(nn.Module):
         for name in sorted(held):
             _borrow(self, model, name)
         self._in_eval = in_eval  # after the layers, which `deepcopy` must come to first
+        self._swaps = swaps
 
     def train(self, mode: bool = True) -> "Piece":
         if not mode:
@@ -186,7 +195,9 @@ class Piece(nn.Module):
         return self._sent.unpack(payload) if self._sent else [payload]
 
     def forward(self, given: Tensor, *skips: Tensor) -> Tensor | tuple[Tensor, ...]:
-        with contextlib.nullcontext() if self.training else self._in_eval.thrown():
+        with contextlib.ExitStack() as in_eval:
+            for switches in () if self.training else (self._in_eval, swapping(self, self._swaps)):
+                in_eval.enter_context(switches.thrown())
             outputs = self._programs[self.training].run(self, given, skips)
         return tuple(outputs) if self.has_skips else outputs[0]
 
@@ -261,8 +272,9 @@ def cut(
         raise untraceable(model, error) from None
     parts = plan(model, recordings, *layers)
     held = _with_what_hooks_use(model, parts)
-    in_eval = _switches(model, opened, recordings[1], held) if following.modes else Switches()
-    return [Piece(model, *each, in_eval) for each in zip(parts, held, strict=True)]
+    settings, swaps = changes_in_eval(model, opened) if following.modes else ({}, {})
+    in_eval = _switches(model, settings, recordings[1], held) if following.modes else Switches()
+    return [Piece(model, *each, in_eval, swaps) for each in zip(parts, held, strict=True)]
 
 
 def _with_what_hooks_use(model: nn.Module, parts: list[dict[bool, Program]]) -> list[set[str]]:
@@ -286,11 +298,10 @@ def _with_what_hooks_use(model: nn.Module, parts: list[dict[bool, Program]]) -> 
 
 
 def _switches(
-    model: nn.Module, opened: set[str], scoring: Recording, held: list[set[str]]
+    model: nn.Module, settings: dict[str, Settings], scoring: Recording, held: list[set[str]]
 ) -> Switches:
     """A norm layer that no part holds has no statistics, and so stays as it was trained."""
-    settings, taken = settings_in_eval(model, opened), _held(model, set[str]().union(*held))
-    measured = set(map(id, taken.values()))
+    measured = set(map(id, _held(model, set[str]().union(*held)).values()))
     return Switches(
         (layer, settings.get(name, {}) | {"training": scoring.training.get(name, False)})
         for name, layer in model.named_modules()

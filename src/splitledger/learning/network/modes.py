@@ -24,6 +24,7 @@ from splitledger.learning.network.remembering import fingerprint, held_by
 from splitledger.learning.tensors import tensors_of
 
 Settings = dict[str, object]  # of one module, by the names of its attributes
+Swaps = dict[str, dict[str, nn.Module | None]]  # by the owner's name, and then by the layer's
 
 _UNSET = object()
 _DEEPEST = 3  # a hook, the arguments of a `partial`, and one of those
@@ -91,19 +92,20 @@ def named_by_hooks(module: nn.Module) -> list[nn.Module]:
     return [*nn.ModuleList(found).modules()][1:]
 
 
-def settings_in_eval(model: nn.Module, opened: Collection[str]) -> dict[str, Settings]:
-    """Returns the numbers and words that the `opened` modules change in `eval`, by module.
+def changes_in_eval(model: nn.Module, opened: Collection[str]) -> tuple[dict[str, Settings], Swaps]:
+    """Returns the numbers and words that the `opened` modules change in `eval`, and the layers.
 
     A setting is left out if it may say that weights were merged or cached, as it would be switched
     without them. A closed layer's own `train` runs in every pass that scores, so it needs none.
     """
     layers = dict(model.named_modules())
     if not any(_has_own_modes(layers[name]) for name in {"", *opened}):
-        return {}
+        return {}, {}
     twin = copy.deepcopy(model)
     for weight in twin.parameters():  # an adapter of zeros would be merged without a trace
         weight.detach().add_(0.01)
     before = {name: fingerprint(each) for name, each in tensors_of(twin).items()}
+    owners = [(name, each, dict(each._modules)) for name, each in twin.named_modules()]
     twin.eval()
     after = tensors_of(twin)
     made = [name for name, each in after.items() if before.get(name) != fingerprint(each)]
@@ -117,7 +119,28 @@ def settings_in_eval(model: nn.Module, opened: Collection[str]) -> dict[str, Set
                 for key, value in vars(layer).items()
                 if _is_a_setting(value) and repr(vars(layers[name]).get(key, _UNSET)) != repr(value)
             }
-    return found
+    swaps = {
+        name: new
+        for name, owner, then in owners
+        if (new := {key: each for key, each in owner._modules.items() if each is not then.get(key)})
+    }
+    # A norm layer may give way only because it was folded into the weights of another layer.
+    is_portable = not made and all(_is_portable(e) for new in swaps.values() for e in new.values())
+    return found, swaps if is_portable else {}
+
+
+def _is_portable(layer: nn.Module | None) -> bool:
+    """Returns whether it holds no tensor, and so computes the same in a model of any weights."""
+    if layer is None:
+        return True
+    held = (value for each in layer.modules() for value in vars(each).values())
+    return not (tensors_of(layer) or any(map(torch.is_tensor, held)))
+
+
+def swapping(module: nn.Module, swaps: Swaps) -> "Switches":
+    """Returns the switches that make these swaps in a module which has some of a model's layers."""
+    layers = module.named_modules(remove_duplicate=False) if swaps else ()
+    return Switches((e, {"_modules": e._modules | swaps[n]}) for n, e in layers if n in swaps)
 
 
 def _has_own_modes(module: nn.Module) -> bool:
