@@ -10,6 +10,7 @@ no new message. A trunk whose trial passed over a norm layer, as one with expert
 the same, as in a stored job, the commands that have the trunk at hand measure it on up to 128 training batches, or on all for an export, and
 settle the model again. If no study runs a trained layer, `export` refuses, and scoring refuses once a scan's features depend on that layer.
 A kit has no trunk, so for a stored job it tries 32 passes, and refuses to score through the servers if over 8 of them skip a norm layer.
+`serve` then shares no evaluation. At first it took the refusal for a passing fault, and would have kept the job open for ever.
 
 **Test.** `tests/learning/test_skipped_norms.py`.
 

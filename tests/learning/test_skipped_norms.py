@@ -10,6 +10,7 @@ import torch
 from torch import nn
 
 from splitledger import SplitNetwork
+from splitledger.config.folder import RunFolder
 from splitledger.config.versions import FOURTH
 from splitledger.errors import BadInputError
 from splitledger.learning import own_statistics
@@ -17,6 +18,7 @@ from splitledger.learning.network.building import network_of
 from splitledger.learning.settling import statistics_batches
 from splitledger.learning.tensors import decode, encode
 from splitledger.results import mending
+from splitledger.results.evaluation import command
 from splitledger.results.model import TrainedModel
 from tests.learning.one_site import OneSite, job_of
 
@@ -100,6 +102,18 @@ def test_a_kit_does_not_score_through_servers_that_may_lack_a_blocks_statistics(
     with pytest.raises(BadInputError, match=r"often skips `trunk\.0`.* `export --trunk`"):
         at_a_kit("Block", is_stored=True)
     assert at_a_kit("Block", is_stored=False) and at_a_kit("SeldomSkipped", is_stored=True)
+
+
+def test_that_refusal_lets_serve_end_the_job(monkeypatch, tmp_path):
+    async def models_in(*_):
+        yield model_of(trained_site(job_of(build, studies=(32,)).with_versions(FOURTH)))
+
+    monkeypatch.setattr(command, "models_in", models_in)
+    monkeypatch.setattr(command, "has_declined", lambda _: False)
+    given = RunFolder(tmp_path), None, None, (), None, print
+    assert asyncio.run(command.of_hospitals(*given, is_once=True)) == command.Outcome()
+    with pytest.raises(BadInputError, match="often skips"):
+        asyncio.run(command.of_hospitals(*given))
 
 
 def test_an_expert_that_no_study_reaches_is_neither_exported_nor_run(monkeypatch):

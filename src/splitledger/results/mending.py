@@ -35,6 +35,10 @@ _TRIALS, _MOST_SKIPS = 32, 8
 _EXPORT = "Ask the operator for the trunk, give it to `export --trunk`, and use the exported model."
 
 
+class UnscorableError(BadInputError):
+    """The trunk servers would score the model wrongly, however often they were asked."""
+
+
 class _AtHand(FromTheDisks):
     """Refuses the scans whose features depend on the statistics of a `blank` layer."""
 
@@ -64,14 +68,14 @@ def mended(model: TrainedModel, part: bytes | None = None) -> tuple[TrainedModel
     if not part and isinstance(model.trunk, FromTheDisks) and (is_rewritten or has_statistics):
         part = model.trunk.part(model.chosen)
     if not (part or servers_agree):
-        raise BadInputError(
+        raise UnscorableError(
             "An earlier release began this job, so its trunk servers score otherwise than the "
             f"model's own `eval` does. {_EXPORT}"
         )
     if not part:
         is_stored = job.versions.arithmetic <= FOURTH.arithmetic
         if is_stored and has_statistics and (skipped := _often_skipped(model.network)):
-            raise BadInputError(
+            raise UnscorableError(
                 f"An earlier release began this job, and training often skips `{skipped[0]}`, so "
                 f"the trunk servers may have no statistics for that norm layer. {_EXPORT}"
             )

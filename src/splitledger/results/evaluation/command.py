@@ -40,6 +40,7 @@ from splitledger.results import places
 from splitledger.results.baselines import KeptBaseline
 from splitledger.results.evaluation import alliance, files, page, site, tables
 from splitledger.results.evaluation.files import Out
+from splitledger.results.mending import UnscorableError
 from splitledger.results.model import TrainedModel, open_model
 from splitledger.results.rechecking import rechecked
 from splitledger.results.trunks import OverTheWire, choose_in
@@ -82,7 +83,13 @@ async def of_hospitals(
                     return noted
             if not is_once:  # `serve` has just followed the log, and no mirror may stop the queue
                 model.require_every_drop()
-            predicted = site.unseen(await site.predicted(await rechecked(model), split), behind)
+            try:
+                predicted = site.unseen(await site.predicted(await rechecked(model), split), behind)
+            except UnscorableError as error:
+                if not is_once:
+                    raise
+                logging.getLogger(__name__).warning("Warning: no evaluation is shared. %s", error)
+                return Outcome()  # or `serve` would ask for ever, and the job would never end
             evaluated, shown = site.measured(predicted, specificities), site.for_own_eyes(predicted)
             sites.append(evaluated if shown is predicted else site.measured(shown, specificities))
             own, others = await _share(model, evaluated, is_once)
