@@ -36,6 +36,9 @@ both, every payload and count must be the same to the byte. Keyed digests do dif
 A corrected picture has another digest, and would move the studies between its old and its new rank into other batches. So a job keeps
 its first order, in both the fingerprint and the manifest. The checkpoint's digest covers it, so the loss of both is noticed.
 
+The new order first changed the last bit of a stored job's `predict`, as a sigmoid's last bit depends on its place in a tensor. So the
+logits are put back in the listed order before they become probabilities.
+
 ## Copies
 
 The first idea was to give all copies one answer. That leaves their count, which is the label if only positives are repeated. The second was

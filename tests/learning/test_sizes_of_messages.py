@@ -59,5 +59,5 @@ def test_so_does_a_new_scan():
     further = {"bottom": model.network.bottom_of(own.job, b"secret"), "chosen": None}
     trunk = types.SimpleNamespace(features=features)
     trained = types.SimpleNamespace(**vars(model), **further, trunk=trunk)
-    found = asyncio.run(predict._through_the_trunk(trained, own.scans[:1]))
+    found = 1 / (1 + np.exp(-asyncio.run(predict._through_the_trunk(trained, own.scans[:1]))))
     np.testing.assert_allclose(found, own.predictions(own.state)[:1], atol=1e-6)

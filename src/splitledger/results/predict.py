@@ -31,7 +31,7 @@ from splitledger.results.about import ONLY_GREY
 from splitledger.results.evaluation.cohort import Cohort
 from splitledger.results.exported import EXTERNAL, NOT_FINITE, ExportedModel, finite_rows
 from splitledger.results.model import TrainedModel
-from splitledger.results.secret_order import in_secret_order
+from splitledger.results.secret_order import Results, in_secret_order
 from splitledger.system.whole_files import DRAFT, copy_whole, make_folder
 
 NewScans = dict[str, Decode]  # by name
@@ -160,8 +160,7 @@ async def predict(
             if len(scans) == 1:
                 return [NOT_FINITE]
             return [(await score(scan[None]))[0] for scan in scans]
-        pairs = zip(rows, finite_rows(rows), strict=True)
-        return [row if is_finite else NOT_FINITE for row, is_finite in pairs]
+        return _checked(rows) if isinstance(model, ExportedModel) else [*rows]
 
     size = model.batch_size if isinstance(model, ExportedModel) else model.job.batch_size
     shape = model.network.input_shape
@@ -181,9 +180,28 @@ async def predict(
     if isinstance(model, ExportedModel):
         results = in_turn(scans)
     else:
-        results = in_secret_order(scans, in_turn, model.secret, in_parallel, shape)
+        logits = in_secret_order(scans, in_turn, model.secret, in_parallel, shape)
+        results = _predictions(model, logits, len(scans))
     async for result in results:
         yield result
+
+
+async def _predictions(model: TrainedModel, logits: Results, count: int) -> Results:
+    """Goes by the listed batches, as a sigmoid's last bit depends on its place in a tensor."""
+    size = model.job.batch_size
+    for start in range(0, count, size):
+        batch = [await anext(logits) for _ in range(min(size, count - start))]
+        rows = list[Floats | str]()
+        if scored := [each for _, each in batch if not isinstance(each, str)]:
+            rows = _checked(model.network.task.predict(torch.from_numpy(np.stack(scored))).numpy())
+        for name, each in batch:
+            yield name, each if isinstance(each, str) else rows.pop(0)
+    await anext(logits, None)  # which closes its file
+
+
+def _checked(rows: Floats) -> list[Floats | str]:
+    pairs = zip(rows, finite_rows(rows), strict=True)
+    return [row if is_finite else NOT_FINITE for row, is_finite in pairs]
 
 
 def columns(model: Model) -> list[str]:
@@ -217,6 +235,7 @@ def write_mask(
 
 
 async def _through_the_trunk(model: TrainedModel, scans: Floats) -> Floats:
+    """Returns the logits."""
     network, weights = model.network, decode(model.own_part)
     noisy = privacy.noisy_scans(scans, model.job.privacy, model.secret, network.packing)
     given = network.images(noisy)
@@ -225,4 +244,4 @@ async def _through_the_trunk(model: TrainedModel, scans: Floats) -> Floats:
         await model.trunk.features(model.chosen, activations), network.feature_shape
     )
     logits = settling.logits_of(network, weights, features, model.bottom.skips(weights, given))
-    return network.task.predict(logits.double()).numpy()  # as for `evaluate`, and its thresholds
+    return logits.double().numpy()  # as for `evaluate`, and its thresholds
