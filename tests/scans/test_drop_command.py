@@ -172,8 +172,9 @@ def test_another_export_of_a_dropped_patients_picture_goes_too(kit, given, epsil
     (kit.folder / "005.dcm").replace(kit.folder / "006.dcm")
     write_study(kit.folder, 5, "P5")
     kit.job = replace(kit.job, privacy=Privacy(label_epsilon=epsilon))
-    kit.join()
-    assert sum(kit.drop(given).studies["first"]) == 2
+    own = kit.join().own
+    had = (sum(e.name[:3] in ("005", "006") for e in s) for s in (own.training, own.held_out))
+    assert kit.drop(given).studies["first"] == (*had,)
     assert kit.in_a_later_job() == {*range(40)} - {5, 6}
 
 

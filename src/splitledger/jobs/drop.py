@@ -209,7 +209,7 @@ def _counts(listed: Manifest, marks: Set[bytes]) -> tuple[int, int]:
     training, others = (
         {e for e in side if e.is_of(marks)} for side in (listed.training, listed.others)
     )
-    return len(training), len(others)
+    return len(training), sum(listed.copies.isdisjoint(each.rows[:1]) for each in others)
 
 
 def _take_in(kit: NodeConfig, jobs: list[_Job], wait_s: float) -> tuple[list[str], list[str]]:
