@@ -53,6 +53,10 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [Counting studies](counting.md) | the job estimates, and a hospital's first `Join` settles its count | a number that must match; waiting for every count |
 | [Mirrors and pruning](disks.md) | each hospital signs away the steps that it has mirrored | automatic snapshots; consent held by the servers |
 | [Nodes](nodes.md) | coroutines, and a connection for each conversation | state machines; multiplexing |
+| [One wrong server](one-wrong-server.md) | a second server for terms and snapshots, receipts for payloads, and another machine's clock for leases | one server's word |
+| [Second opinions](second-opinions.md) | a hospital sends each forward pass to two servers | a check for each kind of result |
+| [The permission to delete](permission-to-delete.md) | a drop shows that every job can be rebuilt, and the log confirms what it has kept | rewriting manifests; keeping gradients; a checkpoint by `rewind` |
+| [Overload](overload.md) | a write is repeated only at a member that has shown a leader | hedges on a timer; deadlines in etcd |
 
 | speed | we chose | over |
 |---|---|---|
@@ -145,6 +149,8 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [Arithmetic](arithmetic.md) | PyTorch's own convolutions; products through oneDNN | filters' gradients or whole convolutions in C; OpenBLAS; tiles |
 | [Layouts](layouts.md) | channels last for each part that can take it | plain tensors everywhere; a setting |
 | [Plain modules](plain-modules.md) | a user's `nn.Module`s, made pure | copies of them; a lock round dropout |
+| [The whole model](the-whole-model.md) | one comparison with a fresh build of the user's model | two narrower comparisons |
+| [Held baselines](held-baselines.md) | a baseline keeps the same files as a run, and opens them with the same code | one digest; the run's own fingerprint |
 
 | privacy and security | we chose | over |
 |---|---|---|
@@ -162,6 +168,7 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [Signatures](signatures.md) | a hospital signs, and the log's rule checks | a check at the hospital alone; trusting the first `Join` |
 | [Revocation](revocation.md) | a signed list | an entry in the log |
 | [Renewing certificates](renewing-certificates.md) | a new key, signed in the operator's folder | an authority at the servers; the same key again; revoking the old certificate |
+| [What a server sees](what-a-server-sees.md) | orders that follow from the pictures, and digests that are bound to their run | the run's ID in the shuffle; keyed names |
 
 | using it | we chose | over |
 |---|---|---|
@@ -198,6 +205,7 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [The console](console.md) | read the log; healthy means saving steps | polling the servers |
 | [Time left](time-left.md) | each hospital's own recent pace | the whole job's speed |
 | [First use](first-use.md) | a newcomer on ten machines, another from a clone to an evaluation, and each stumble | trusting the tutorial's test |
+| [A PACS's faults](pacs-faults.md) | every reply is checked, and a failure is one study's only while the PACS gives another | believing the PACS |
 
 | testing | we chose | over |
 |---|---|---|

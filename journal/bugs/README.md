@@ -101,8 +101,12 @@ Testers left these leads, mostly from reading the code. Each needs a reproductio
 |---|---|
 | Slow and cut links | Detours were not measured under the main job's load. |
 | Dropout | With batches of one study, a frozen bottom and no `augment`, a study gets the same dropout mask in the trunk in every epoch. |
-| Divergence | A job whose heads turn non-finite in its last steps is shown as finished, `predict` blames missing statistics, and `[start]` accepts it. This was seen once, by hand. |
 | Consent | A command on one job's folder may take its `proxy` from a stranger's node file that names other credentials. `approve` waits without a limit for a mirror that hangs. |
 | Stops | A `stop` that is interrupted before it reaches the queue is not repeated after a restore. A job that was waiting, and not paused, at the backup may train past a lost `stop`. |
 | Tables | With `Findings`, a wrapper that reads an `ImageFolder`'s `samples` itself gets no check of its class numbers. |
 | The queue | `jobs` counts a hospital that is retired from the job `first` as taking part, until that job ends. `retry` accepts a job whose hospitals are all retired or have declined. |
+| Many jobs | `Server._describe_repairs` seems quadratic in the jobs, and runs on every question about the queue. Each checkpoint of a hospital's snapshot holds all earlier settlements. |
+| Draining | No command undoes a `drain` that has timed out, and one more dead server may then block `submit` and `retire`. `closed_repair` takes a silent server for one with no repairs. |
+| Thin links | A typed command gives up a pass after 80 s, and doubles that only once for each server. |
+| Moving | After `move`, an old copy that trains and permits pruning while the new one is off could strand the new one. |
+| Renewals | A renewal of the ledger may no longer fit a member's documented 256 MiB after some 450,000 steps. |
