@@ -16,5 +16,4 @@
 **Cost.** If a dropped patient's file name is given to a new scan, a later `drop` of that patient takes the new scan too, and says so. If the cache has a
 scan that no job lists, `drop` reads the files of all unlisted rows. A cache that several hospitals share loses the others' scans, which costs only time.
 
-**What is left.** Pictures and placeholders are known from the manifests, so neither is recognised among studies that no job has listed. A manifest of
-release 0.5.0 has no pictures of held-out studies. A PACS's cache is cleared only by its patients' IDs and its images.
+**What is left.** [Equal pictures that no job has listed](equal-pictures-can-mislead-a-drop.md) are not recognised. A PACS's cache is cleared only by its patients' IDs and its images.

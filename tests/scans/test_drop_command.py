@@ -165,12 +165,34 @@ def test_a_scan_of_no_job_leaves_the_cache_although_its_row_has_gone(kit) -> Non
     assert kit.cached() == 39
 
 
-@pytest.mark.parametrize("epsilon", [None, 1.0])
-@pytest.mark.parametrize("given", ["P5", "Q77"])
-def test_another_export_of_a_dropped_patients_picture_goes_too(kit, given, epsilon) -> None:
+def export_again(kit: Kit) -> None:
     write_study(kit.folder, 5, "Q77")
     (kit.folder / "005.dcm").replace(kit.folder / "006.dcm")
     write_study(kit.folder, 5, "P5")
+
+
+def give_placeholders(kit: Kit) -> None:
+    write_study(kit.folder, 0, "")
+    for number in range(1, 12):
+        shutil.copy(kit.folder / "000.dcm", kit.folder / f"{number:03}.dcm")
+    kit.give_ids({number: f"P{number}" for number in range(12)})
+
+
+STILL_OPEN = "journal/bugs/equal-pictures-can-mislead-a-drop.md"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason=STILL_OPEN)
+@pytest.mark.parametrize(("change", "theirs"), [(export_again, {5, 6}), (give_placeholders, {5})])
+def test_equal_pictures_are_known_before_any_job_has_listed_them(kit, change, theirs) -> None:
+    change(kit)
+    kit.drop("P5")
+    assert kit.in_a_later_job() == {*range(40)} - theirs
+
+
+@pytest.mark.parametrize("epsilon", [None, 1.0])
+@pytest.mark.parametrize("given", ["P5", "Q77"])
+def test_another_export_of_a_dropped_patients_picture_goes_too(kit, given, epsilon) -> None:
+    export_again(kit)
     kit.job = replace(kit.job, privacy=Privacy(label_epsilon=epsilon))
     own = kit.join().own
     had = (sum(e.name[:3] in ("005", "006") for e in s) for s in (own.training, own.held_out))
@@ -179,12 +201,9 @@ def test_another_export_of_a_dropped_patients_picture_goes_too(kit, given, epsil
 
 
 def test_a_placeholder_file_takes_no_other_patient_along(kit) -> None:
-    write_study(kit.folder, 0, "")
-    for number in range(1, 12):
-        shutil.copy(kit.folder / "000.dcm", kit.folder / f"{number:03}.dcm")
-    kit.give_ids({number: f"T{number}" for number in range(12)})
+    give_placeholders(kit)
     kit.join()
-    assert sum(kit.drop("T5").studies["first"]) == 1
+    assert sum(kit.drop("P5").studies["first"]) == 1
     assert kit.in_a_later_job() == {*range(40)} - {5}
 
 
@@ -292,17 +311,23 @@ def test_an_item_that_repeats_another_stays_out_of_the_validation_after_a_drop(k
 
 @pytest.mark.parametrize("change", ["dropped", "deleted too", "added"])
 def test_a_copy_that_has_been_corrected_stays_out_when_other_items_change(kit, change) -> None:
-    with_a_dataset(kit, "in_two")
+    with_a_dataset(kit, "with_a_wrong_picture")
     kit.job = replace(kit.job, privacy=Privacy(label_epsilon=1.0))
-    ITEMS[11], IDS[77] = 10, 10
     first = kit.join()
-    ITEMS[11] = 77
+    IDS[11] = 10
     ITEMS.insert(25, 40) if change == "added" else kit.drop("P20")
     if change == "deleted too":
         ITEMS.remove(20)
     for _ in range(2):
         now = kit.join()
         assert (now.digest, now.own.sides().scored) == (first.digest, first.own.sides().scored)
+
+
+def with_a_wrong_picture(hospital: str) -> tuple:
+    """Item 11 repeats item 10, until `IDS` gives it that patient with a picture of its own."""
+    training, held_out = in_two(hospital)
+    training[11] = training[11 if 11 in IDS else 10]
+    return training, held_out
 
 
 def with_two_readings(hospital: str) -> tuple:
