@@ -48,10 +48,12 @@ def test_serve_shares_one_evaluation_however_often_it_has_to_try(
     write_toml(copy.node_file, replace(own, policy=Policy(share_evaluation=True)))
     trunk.share.side_effect = FatalError("This command needs a trunk server that is ready.")
     model = mock.Mock(config=load_node(copy.node_file), trunk=trunk, secret=b"secret")
+    model.job.data.findings = ()
     evaluated = mock.Mock(model=model, results={})
     evaluations = [Evaluation(FOUNDER, snapshot, ()) for snapshot in range(3)]
     monkeypatch.setattr(numerics, "pin", lambda: None)
     monkeypatch.setattr(command, "open_model", lambda *_: contextlib.nullcontext(model))
+    monkeypatch.setattr(command, "rechecked", mock.AsyncMock())
     monkeypatch.setattr(command.site, "predicted", mock.AsyncMock())
     monkeypatch.setattr(command.site, "measured", lambda *_: evaluated)
     monkeypatch.setattr(command.alliance, "shareable", mock.Mock(side_effect=evaluations))
