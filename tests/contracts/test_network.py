@@ -22,12 +22,14 @@ from splitledger.protocol.messages import (
     Message,
     OtherRelease,
     Redirect,
+    Renewed,
 )
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network, OtherReleaseError
 from splitledger.system.concurrency import now_s
 from splitledger.transport.channel import MAX_MESSAGE_BYTES, TlsChannel
 from splitledger.transport.limits import MOST_TOLD, ConnectionLimits
 from splitledger.transport.network import TlsNetwork
+from splitledger.transport.renewals import renew_at
 from splitledger.transport.routes import accept
 from tests.contracts.benches import CLIENT, SERVER, Bench, RealBench, on_both, on_real
 from tests.operating.next_release import NEXT
@@ -373,14 +375,18 @@ def test_a_listener_that_is_cancelled_as_a_caller_comes_prints_nothing() -> None
     assert asyncio.run(cancel_as_it_is_called()) == []
 
 
-@on_real
-async def test_a_caller_on_an_earlier_wire_hears_of_revocations(bench: RealBench) -> None:
+def as_a_later_release() -> contextlib.AbstractContextManager:
     send = TlsChannel.send
 
-    async def as_a_later_release(channel, message, *payload) -> None:
+    async def naming_it(channel, message, *payload) -> None:
         is_named = isinstance(message, OtherRelease)
         await send(channel, OtherRelease(str(NEXT)) if is_named else message, *payload)
 
+    return mock.patch.object(TlsChannel, "send", naming_it)
+
+
+@on_real
+async def test_a_caller_on_an_earlier_wire_hears_of_revocations(bench: RealBench) -> None:
     async with bench.served_by(echo):
         late = bench.authorities.issue("ledger-3", bench.folder / "late")
         bench.authorities.issue("trunk-2", bench.folder / "stolen")
@@ -389,8 +395,26 @@ async def test_a_caller_on_an_earlier_wire_hears_of_revocations(bench: RealBench
         with mock.patch("splitledger.transport.network.label_of", return_value="an earlier wire"):
             network = TlsNetwork(late, {SERVER: bench.address})
         assert not network.trust.revocations.include(stolen[0])
-        later = mock.patch.object(TlsChannel, "send", as_a_later_release)
-        with later, contextlib.closing(network), pytest.raises(OtherReleaseError):
+        with as_a_later_release(), contextlib.closing(network), pytest.raises(OtherReleaseError):
             async with network.dial(SERVER):
                 pass
         assert network.trust.revocations.include(stolen[0])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It hears only the lists.")
+@on_real
+async def test_a_member_on_an_earlier_wire_may_ask_for_a_renewal(bench: RealBench) -> None:
+    async def holding(channel: Channel, opening: Message) -> None:
+        await channel.send(Renewed(b""))
+
+    async with bench.served_by(holding):
+        member = bench.authorities.issue("ledger-3", bench.folder / "late")
+        with contextlib.closing(TlsNetwork(member, {SERVER: bench.address})) as network:
+            await renew_at(SERVER, network, member)
+        with mock.patch("splitledger.transport.network.label_of", return_value="an earlier wire"):
+            network = TlsNetwork(member, {SERVER: bench.address})
+        with as_a_later_release(), contextlib.closing(network):
+            try:
+                await renew_at(SERVER, network, member)
+            except OtherReleaseError:
+                pytest.fail("The server has not taken its request.")

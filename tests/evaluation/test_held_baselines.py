@@ -20,6 +20,7 @@ from splitledger.errors import BadInputError
 from splitledger.learning.studies import Identity
 from splitledger.protocol.entries import Evaluation, SharedFinding
 from splitledger.protocol.steps import digest
+from splitledger.results.comparison import sharing
 from splitledger.results.comparison.differences import Difference
 from splitledger.results.comparison.showing import Comparison
 from splitledger.results.evaluation import alliance
@@ -127,6 +128,26 @@ def test_a_patient_whom_two_sites_test_on_counts_once(home: Path, common: int) -
         assert mean["high"] - mean["low"] == pytest.approx(one["high"] - one["low"], rel=0.02)
     else:
         assert rows["all patients"]["spot"]["positives"] == mean["positives"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A shared file names no picture.")
+def test_so_it_does_in_what_combine_makes_of_their_files(home: Path, monkeypatch) -> None:
+    monkeypatch.setattr(sharing, "require_allowed", lambda *_: 1)
+    monkeypatch.setattr(sharing, "ROUNDED_TO", 1)  # as these sites are tiny
+    two_sites(home, range(24))
+    for name in (names := ["hospital-0", "hospital-1"]):
+        in_process(
+            "compare",
+            "seed-0",
+            "seed-1",
+            "--split=test",
+            "--hospital",
+            name,
+            "--share",
+            name + ".json",
+        )
+    mean = printed("combine", *(name + ".json" for name in names), "--together")["mean of sites"]
+    assert mean["spot"]["positives"] + mean["spot"]["negatives"] == 24
 
 
 def test_the_alliances_table_is_no_surer_for_a_common_test() -> None:

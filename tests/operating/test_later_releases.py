@@ -7,7 +7,10 @@ from collections.abc import Iterator
 from pathlib import Path
 from unittest import mock
 
+import pydicom
 import pytest
+from pydicom.data import get_testdata_file
+from pydicom.pixels.decoders import JPEGLSLosslessDecoder
 
 from splitledger.config.scans import Scans
 from splitledger.errors import BadInputError
@@ -230,3 +233,15 @@ def test_a_rehearsal_finds_that_a_folder_needs_an_extra(tmp_path: Path, monkeypa
     (tmp_path / "chest.nii.gz").touch()
     with pytest.raises(BadInputError, match=r"splitledger\[nifti\]"):
         rehearsal._try_the_reader(scans, SITE)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It decodes no file.")
+def test_a_rehearsal_finds_that_a_folder_needs_a_codec(tmp_path: Path, monkeypatch) -> None:
+    monkeypatch.setattr(JPEGLSLosslessDecoder, "_available", {})
+    packed = get_testdata_file("MR_small_jpeg_ls_lossless.dcm", download=False)
+    assert isinstance(packed, str)
+    (tmp_path / "labels.csv").write_text("file,mass\nscan.dcm,1")
+    with pytest.raises(RuntimeError, match="decompress"):
+        pydicom.pixels.pixel_array(shutil.copy(packed, tmp_path / "scan.dcm"))
+    with pytest.raises(BadInputError):
+        rehearsal._try_the_reader(Scans(folder=str(tmp_path)), SITE)

@@ -270,6 +270,35 @@ def test_nor_are_those_of_a_table_that_is_away(tmp_path, relay):
         )
 
 
+# Still open: journal/bugs/some-replies-of-a-pacs-still-mislead.md.
+
+
+@pytest.mark.xfail(strict=True, raises=FatalError, reason="A password is never tried again.")
+def test_a_job_outlasts_a_refusal_of_its_password(tmp_path, relay):
+    (site := Site(tmp_path, relay.address)).join()
+    site.lose_the_cache()
+    relay.change = lambda path: Reply(401)
+    with pytest.raises(UnansweredError):
+        site.studies.training(np.arange(4))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Some servers say 'none' that way.")
+def test_an_empty_reply_makes_no_study_absent(tmp_path, relay):
+    site = Site(tmp_path, relay.address)
+    only_for(relay, lambda path: "000002" in path, lambda path: Reply(200))
+    assert not [each for each in site.listing().problems if "has no image" in each]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It has pixels, as a scan has.")
+def test_a_scanned_form_is_no_scan(tmp_path, orthanc, relay):
+    kind = pydicom.uid.SecondaryCaptureImageStorage
+    orthanc.store([form := image(690, SOPClassUID=kind, Modality="DOC", ConversionType="SD")])
+    (site := Site(tmp_path, relay.address)).write([form, image(1)])
+    studies = site.listing().studies
+    scans = [each for each in studies if not isinstance(attempt(each.decode), str)]
+    assert [each.read_patient() for each in scans] == ["P1"]
+
+
 # Studies that change under a job.
 
 

@@ -124,6 +124,18 @@ def test_two_servers_file_a_part_once_they_agree() -> None:
         assert replay.disputed and not replay.outvoted
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No second server can confirm it.")
+def test_the_only_server_files_no_part_that_it_has_spoilt_once() -> None:
+    with training(replace(SAMPLED, trunk_servers=2)) as alliance:
+        replay = alliance.oracle.replay
+        Operator(alliance).retire(T1)
+        run_until(alliance, lambda: replay.retired)
+        with flipping(T0, "part", once()):
+            replay.faulty.add(T0)
+            order(alliance, Mark(0), for_s=0.1)
+            run_until(alliance, lambda: "trunk" in replay.markers[0].parts)
+
+
 # What a witness cannot see.
 
 
@@ -132,6 +144,15 @@ def test_no_step_is_saved_whose_payload_has_changed_in_its_server(place: str) ->
     with training(EVERY_PASS) as alliance, flipping(T1, place, once()) as struck:
         run_until(alliance, lambda: struck and alliance.world.seen["refused: miscomputed"])
         assert saves_within(alliance, 1) and not alliance.oracle.replay.outvoted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A receipt outvotes nobody.")
+def test_the_log_names_a_server_that_keeps_spoiling_payloads() -> None:
+    with training(EVERY_PASS) as alliance, flipping(T1, "download"):
+        (replay := alliance.oracle.replay).faulty.add(T1)
+        run_until(alliance, lambda: alliance.world.seen["refused: miscomputed"] > 5)
+        run_for(alliance, 1)
+        assert T1 in {*replay.outvoted, *replay.disputed}
 
 
 def test_a_sample_that_meets_a_changed_payload_has_the_next_passes_checked() -> None:

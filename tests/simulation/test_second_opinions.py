@@ -93,6 +93,17 @@ def test_a_third_server_settles_what_one_always_gets_wrong(faulty, slip, caplog)
     assert named == [n == faulty and bool(struck) for n in range(3)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the hospital knows of it.")
+def test_the_log_names_a_server_that_errs_only_in_forward_passes(caplog) -> None:
+    with training(LONG, has_statistics=True) as alliance:
+        (replay := alliance.oracle.replay).faulty.add("trunk-0")
+        err_forward(alliance, "features", range(1 << 30), slice(1))
+        order(alliance, Stop(), for_s=0)
+        if not (ends_well(alliance) and "trunk-0 has given another result" in caplog.text):
+            pytest.fail("The hospital has not caught it.")
+        assert "trunk-0" in {*replay.outvoted, *replay.disputed}
+
+
 def test_two_servers_that_differ_have_nothing_filed_until_the_fault_ends() -> None:
     with training(replace(LONG, trunk_servers=2)) as alliance:
         struck = err_forward(alliance, "features", range(1 << 30), slice(1))
