@@ -30,7 +30,8 @@ With the sample of one pass in 64, the receipt so costs the main job 0.1 ms of p
 | A later entry corrects the first | Hospitals and audits would have acted on the wrong terms already. |
 | **A server asks the others before it proposes** | Chosen. `preflight` had the message already. |
 
-A server is ready while it waits. We first meant it not to be, but then no operator could retire or add a server if the second one never started. And if no two servers agree, a server stops: a
+A server is ready while it waits. We first meant it not to be, but `retire` needs its status, and a trial's server must hear that order. The log still takes no order before `Begin`, so
+[replacing a lost server](bugs/a-waiting-job-took-no-new-server.md) then goes through the queue. And if no two servers agree, a server stops: a
 network that draws its constants as it is imported would otherwise have turned from a clear error into a wait without end.
 
 ## Bytes that change in a server

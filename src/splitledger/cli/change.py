@@ -148,7 +148,13 @@ def add_server(root: LiveRun, server: Server) -> None:
     notes = folder.added_servers if folder.is_on_one_machine else None
     copy = asyncio.run(leaving.installation_of(folder, must_ask=True))
     gone = {n: at for n, at in copy.enrolled.items() if n in copy.queue.gone} if copy else {}
-    address = orders.give(folder, orders.add_server, server, address or free_address(), notes, gone)
+    then = "run this command again"
+    if leaving.kit_of(folder).root != folder.root:
+        then = f"run `splitledger retire` for each lost server. The job then adds {server} itself"
+    advice = f"If its other servers are gone for good, start {server} now, and {then}."
+    address = address or free_address()
+    advice = advice if copy else ""  # `run` starts every server itself
+    address = orders.give(folder, orders.add_server, server, address, notes, gone, advice)
     print(f"{server} is added, at {address}. {_how_to_start(folder)}")
 
 

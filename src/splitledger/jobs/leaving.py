@@ -53,7 +53,10 @@ async def retire(copy: QueueReplica, server: str) -> None:
         changed: list[str] = []
 
         async def from_the_job(operator: Operator) -> None:
-            if (await operator.newest()).roster.stage_of(server) not in (None, "drained"):
+            status = await operator.newest()
+            if not (orders.has_begun(status) or is_needed_later or copy.job(operator.run).is_first):
+                return  # its log takes no order yet, and `serve` gives this one after the dismissal
+            if status.roster.stage_of(server) not in (None, "drained"):
                 await orders.retire(operator, server)
                 changed.append(operator.run)
 

@@ -10,6 +10,7 @@ changes nothing.
 import asyncio
 import contextlib
 import itertools
+import logging
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
@@ -40,6 +41,8 @@ from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.storage.files import files_in, is_in_use, make_folder, write_durably
 from splitledger.system.concurrency import now_s
+
+log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 Args = TypeVarTuple("Args")
@@ -214,24 +217,44 @@ def require_own_zones(server: str, own: Zones, in_force: Zones) -> None:
         raise FatalError(f"{server} may still be needed, as {why}.")
 
 
+def has_begun(status: Status) -> bool:
+    """Says whether the log has the job's terms, which name the metric. Before, no order counts."""
+    return bool(status.metric)
+
+
+async def _until_begun(operator: Operator, advice: str) -> None:
+    """Waits for a job that may be about to begin, and says at once what to do if it is not."""
+    why = "The job has not begun, as no second trunk server has confirmed its terms."
+    log.warning("%s %s", why, advice)
+    try:
+        await asyncio.wait_for(operator.until(has_begun), 0.75 * ORDER_PATIENCE_S)
+    except TimeoutError:
+        raise FatalError(f"No server was added. {why} {advice}") from None
+
+
 async def add_server(
     operator: Operator,
     server: str,
     address: str,
     notes: Path | None = None,
     gone: dict[str, str] | None = None,
+    advice: str = "",
 ) -> str:
     """Returns its address, which is the earlier one if it had been added already.
 
     A log numbers its servers without a gap. So those before this one that are `gone` from the
-    installation are added first, and `serve` then retires them.
+    installation are added first, and `serve` then retires them. The `advice` says how to
+    make a job begin that has not.
     """
-    roster, gone = (await operator.newest()).roster, gone or {}
+    status = await operator.newest()
+    roster, gone = status.roster, gone or {}
     later = (f"trunk-{number}" for number in itertools.count(len(roster.places)))
     passed = list(itertools.takewhile(gone.__contains__, later))
     next_name = f"trunk-{len(roster.places) + len(passed)}"
     if server not in (*roster.at("added", "serving"), next_name):
         raise BadInputError(f"{server} cannot be added. The next server must be named {next_name}.")
+    if advice and server == next_name and not has_begun(status):
+        await _until_begun(operator, advice)
     for name in passed if server == next_name else ():
         await add_server(operator, name, gone[name])
     if notes:
