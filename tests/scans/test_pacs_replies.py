@@ -1,6 +1,7 @@
 """A PACS's replies are checked, and an outage, a damaged study and an absent one told apart."""
 
 import json
+import shutil
 from urllib.parse import parse_qs, urlsplit
 
 import msgspec
@@ -14,7 +15,7 @@ from splitledger.config.versions import FOURTH
 from splitledger.data import manifest, sides
 from splitledger.data.decoders import attempt
 from splitledger.data.opening import open_held, open_own, open_unchanged
-from splitledger.errors import BadInputError, FatalError, UnansweredError
+from splitledger.errors import BadInputError, FatalError, SourceError, UnansweredError
 from splitledger.protocol.accounts import Batches
 from splitledger.results.describing import require_labels_understood
 from tests.scans.orthanc import Reply, image, is_a_fetch, list_pacs
@@ -299,6 +300,17 @@ def test_a_scanned_form_is_no_scan(tmp_path, orthanc, relay):
     assert [each.read_patient() for each in scans] == ["P1"]
 
 
+@pytest.mark.xfail(strict=True, raises=SourceError, reason="The PACS seems to ignore the search.")
+def test_a_study_may_be_listed_without_its_accession_number(tmp_path, relay):
+    def as_its_report_has_it(path):
+        answers = json.loads(relay.forward(path).body)
+        return as_json([each | {"00080050": {"vr": "SH"}} for each in answers])
+
+    site = Site(tmp_path, relay.address, ACCESSION)
+    only_for(relay, lambda path: "A000002" in path, as_its_report_has_it)
+    assert len(site.listing().studies) == 30
+
+
 # Studies that change under a job.
 
 
@@ -318,6 +330,43 @@ def test_a_replaced_picture_is_taken_unless_it_has_been_trained_on(tmp_path, ort
         after = site.open().own.known
         assert {name for name in before if before[name] != after[name]} == {untrained, held_out}
     assert not any(trained in path for path in relay.asked)
+
+
+def test_a_job_keeps_a_cached_study_that_has_left_the_pacs(tmp_path, orthanc, relay, caplog):
+    orthanc.store(own := [image(number) for number in range(800, 830)])
+    (site := Site(tmp_path, relay.address)).write(own)
+    first = site.join()
+    for study in first.own.held_out[0], first.own.training[0]:
+        orthanc.delete(study.name)
+    for _ in range(2):
+        assert site.open().own.known == first.own.known
+    assert "no longer lists 2 of the studies" in caplog.text
+
+
+def test_scoring_a_baseline_leaves_the_notes_of_trained_studies(tmp_path, orthanc, relay):
+    orthanc.store(own := [image(number) for number in range(830, 860)])
+    (site := Site(tmp_path, relay.address)).write(own)
+    first = site.join()
+    record = shutil.copytree(site.credentials, tmp_path / "baseline")
+    (site.credentials / "studies-saved").write_bytes(msgspec.json.encode(Batches(6, 6)))
+    gone, retaken = first.names_in(0)[:2]
+    for name in gone, retaken:
+        orthanc.delete(name)
+    orthanc.store([image(int(retaken[-3:]), 1, 2)])
+    kept = record / "studies.fingerprint"
+    theirs = open_held(site.job, NAME, SECRET, kept, dropping=site.credentials)[1]
+    assert theirs.own.known == site.open().own.known == first.own.known
+
+
+@pytest.mark.xfail(strict=True, raises=BadInputError, reason="Jobs share a row's one note.")
+def test_a_new_job_leaves_an_earlier_one_its_deleted_study(tmp_path, orthanc, relay):
+    orthanc.store(own := [image(number) for number in range(860, 890)])
+    (site := Site(tmp_path, relay.address, skip_missing_files=True)).write(own)
+    first = site.join()
+    (site.credentials / "studies-saved").write_bytes(msgspec.json.encode(Batches(6, 6)))
+    orthanc.delete(first.names_in(0)[0])
+    open_own(site.job, NAME)
+    assert site.open().digest == first.digest
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A trained row goes by its note.")

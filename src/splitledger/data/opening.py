@@ -143,7 +143,8 @@ def open_held(
         return open_studies(job, name, past), None
     if dropping:
         listed, replaced = past.fixed.manifest, past.fixed.replaced
-        fixed = drops.known_in(dropping)._replace(manifest=listed, replaced=replaced)
+        read = frozenset(range(len(listed.training) if listed else 0))  # as it has been trained
+        fixed = drops.known_in(dropping)._replace(manifest=listed, replaced=replaced, read=read)
         past = past._replace(fixed=fixed)
     try:
         fingerprint = _held(job, name, past, kept, may_rebuild)
@@ -172,7 +173,7 @@ def _held(job: Job, name: str, past: Past, kept: Path, may_rebuild: bool = False
 
         as_listed = job.counting({name: len(listed.training)})
         order = functools.partial(SampleOrder, as_listed, name, past.secret)
-        read = places_known_as_read(kept, listed, order)
+        read = past.fixed.read or places_known_as_read(kept, listed, order)
         past = past._replace(fixed=past.fixed._replace(read=read))
     return fingerprint_of(job, name, past, kept, open_own(job, name, past, is_watched=True))
 

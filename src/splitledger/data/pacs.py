@@ -2,8 +2,9 @@
 
 What a search finds for a row is *noted* in the cache, beside the decoded scans. A job goes by those
 notes for the studies that it has trained on, which may not change. It searches again for the
-others, which may have been corrected, and takes their notes only if the PACS is down. Anything else
-always searches, so that a new job sees what has been deleted or merged. No original is ever kept.
+others, which may have been corrected, and takes their notes only if the PACS is down or lacks them.
+Anything else always searches, so that a new job sees what has been deleted or merged. No original
+is ever kept.
 """
 
 import contextlib
@@ -145,16 +146,18 @@ class Pacs:
                 self._take(name, found)
 
     def _renewed(self, names: list[str], others: list[str]) -> dict[str, list[Image] | str]:
+        """Leaves out a study that is absent, which is no correction: it may be on its way back."""
         try:
             found = dict(self._searched(names, others, is_hurried=True))
         except (UnansweredError, SourceError) as error:
             found, cause = {}, str(error)
         else:
-            if len(names) < 2 or any(found.values()):
+            found = {name: images for name, images in found.items() if images}
+            if not (absent := len({*names} - found.keys())):
                 return found
-            cause = f"The PACS at {self._address} lists none of the held-out studies."
+            cause = f"The PACS at {self._address} no longer lists {absent} of the studies."
         log.warning("Warning: %s So the studies are read as it had them before.", cause)
-        return {}
+        return found
 
     def _take(self, name: str, found: list[Image] | str) -> None:
         if isinstance(found, str):
