@@ -27,7 +27,7 @@ Each of these made a late answer cause more work.
 | Ask for a member's status, which needs no commit, and send again only after an answer. | The ledger's own answers clock the questions. A new term shows that a write may have been dropped, so it is repeated at once. | A failover takes one more round trip. |
 
 We chose the third. A write is late after 0.4 s, or after twice the quickest of the last three writes if that is longer. So a ledger that is always slow gets no
-write twice, and one quick write ends that patience.
+write twice, and one quick write ends that patience. A member that has failed is passed over only until some write succeeds.
 
 ## Measurements
 

@@ -87,6 +87,14 @@ The coordinator, the ledger's leader and a hospital were killed. A hospital, a s
 at last every node was killed. The job saved 100,000 steps and refused 173 in 900 s, with a mean held-out AUROC of 0.905. The longest gap at a healthy hospital
 was 8.9 s. `verify` passed, and `replay` was identical at every party. The release, c7274107, differs from that commit only in `results/describing.py`.
 
+The first fixes for 0.6 have settling and scoring done twice. We timed them with `--steps=8000`, in turn, on 32 cores of a virtual Zen 3 whose host grew quieter from run to run. The medians are within the
+release's own range. On one machine no lease asks for another clock, so that round trip is not in these figures.
+
+| Commit | Saved steps a second, over the whole job | In its steady part | Processor time of a step |
+|---|---|---|---|
+| 71595c52 | 83.2, 95.7 and 105.8 | 94.1, 105.0 and 116.2 | 223, 214 and 207 ms |
+| 6e0e4454 | 89.7, 102.5 and 101.7 | 102.2, 116.1 and 115.7 | 216, 207 and 208 ms |
+
 ## What they cost in formats and availability
 
 [CONTRIBUTING.md](../../CONTRIBUTING.md#versions-and-formats) has each release's wire and folder format. A run or a kit from before 0.2.0 is refused, and left untouched.

@@ -118,6 +118,14 @@ async def test_a_member_that_refuses_costs_no_time_and_the_last_refusal_is_told(
 
 
 @alone
+async def test_a_member_that_has_refused_is_used_again_once_the_ledger_works(_: Lone) -> None:
+    (members := await warm()).refusing = {"a"}
+    assert await members.write() == "b"
+    members.refusing.clear()
+    assert await members.write() == "a"
+
+
+@alone
 async def test_many_callers_cannot_swamp_silent_members(_: Lone) -> None:
     (members := await warm()).take(NEVER_S, NEVER_S)
     for _ in range(4):

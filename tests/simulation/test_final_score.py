@@ -70,7 +70,7 @@ def test_it_makes_way_for_a_hospital_that_still_settles(
         for hospital in alliance.hospitals:
             hospital.start()
         run_for(alliance, other_s + 6)
-    assert scored_s == pytest.approx([scores_after_s, other_s], abs=0.35)
+    assert scored_s == pytest.approx([scores_after_s, other_s], abs=0.25)
 
 
 @pytest.mark.parametrize(

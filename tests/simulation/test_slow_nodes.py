@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 import pytest
 
 from splitledger.config.job import Job
+from splitledger.config.timing import RETRY_S
 from splitledger.hospital.boundary import Boundary, Exchange
 from splitledger.hospital.servers import Servers
 from splitledger.protocol.messages import Delays, Features, Heartbeat
@@ -335,10 +336,12 @@ def test_the_servers_leave_a_member_that_says_it_is_slow(scene) -> None:
         find(coordinator)
 
     scene.patch.setattr(Coordinator, "_find_stragglers", having_heard)
-    scene.run_until(STRUCK_S + 3)
+    scene.world.run(lambda: scene.slow or scene.world.now_s > STRUCK_S + 3)
     assert scene.slow == {"ledger-0": "commits"}
+    scene.run_until((named_s := scene.world.now_s) + RETRY_S)
     assert len(etcd.listeners) == watches - len(scene.servers)
-    assert scene.speed(STRUCK_S + 2, STRUCK_S + 3)
+    scene.run_until(named_s + 1)
+    assert scene.speed(STRUCK_S + 2, STRUCK_S + 3) and scene.speed(named_s, named_s + 1)
 
 
 @pytest.mark.parametrize(("beside", "elections"), [((1, 2, 3), 0), ((2, 4), 0), ((1,), 1)])

@@ -164,6 +164,9 @@ class Attempts(Generic[Answer]):
         self._took_s.append(now_s() - sent_s)
         self._note(address, answer.header, sent_s)
         self._problem = _SILENT
+        for other in self._members.values():  # the ledger works, so each gets another chance
+            if other.owes_since_s == -math.inf:
+                other.owes_since_s = math.inf
         return answer
 
     def _note(self, address: str, header: Header, called_s: float) -> None:

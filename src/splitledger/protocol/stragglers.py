@@ -256,7 +256,9 @@ class Judge:
         }
         quickest_s = [min(each.values()) for each in timed_s.values() if each]
         usual_s = statistics.median_low(quickest_s or [0.0])
-        least_s = self._at_least(LEAST_TRANSFER_S)
+        # A transfer may include a write, so it says nothing of a link while all disks are slow.
+        writing_s = max((servers[name].writing_s for name in sound), default=0.0)
+        least_s = max(self._at_least(LEAST_TRANSFER_S), SLOWER_TIMES * writing_s)
         slow_with = {name: set[str]() for name in sound}
         for name, transfers_s in timed_s.items():
             ends = {end for end, s in transfers_s.items() if is_far_slower(s, usual_s, least_s)}

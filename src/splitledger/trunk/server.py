@@ -325,12 +325,13 @@ class TrunkServer(Keeper):
     async def _coordinate_when_elected(self) -> None:
         state = self._state
         while True:
-            if self._reader.ready and state.coordinator == self._name:
+            # Even with a slow disk, or the others would lose touch before they had replaced it.
+            if self._reader.is_following and state.coordinator == self._name:
                 log.info("is the coordinator, since election %d", state.elections)
                 await self._coordinate(state.elections)
                 log.info("is no longer the coordinator: %s has been elected", state.coordinator)
             await self.archive.until(lambda: state.coordinator == self._name)
-            if not self._reader.ready:  # its log may be old
+            if not self._reader.is_following:  # its log may be old
                 await asyncio.sleep(RETRY_SOON_S)
 
     async def _coordinate(self, election: int) -> None:
