@@ -5,7 +5,7 @@ pretrained statistics, and the logits were off by up to 4.9.
 
 **Cause.** Every build began with `train()` on the whole model.
 
-**Fix.** `train` now passes over a frozen norm layer that is in `eval`. It also passes over a norm layer or a wholly frozen module that is
+**Fix.** `train` now passes over a frozen norm layer that is in `eval`. It also passes over a wholly frozen module that is
 in `eval` while its owner is training. Keeping every mode as it was returned was rejected, as `from_pretrained` returns whole models in
 `eval`, which users then mean to train.
 

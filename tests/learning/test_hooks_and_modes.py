@@ -253,8 +253,10 @@ def test_a_frozen_norm_that_was_left_in_eval_keeps_its_statistics():
         ("", "0", "0.1"),
         ("0", "0", "0 0.0 0.1 0.2"),
         ("0", "0.1", "0.1"),
-        ("0.1", None, "0.1"),
-        ("0.2", None, "0.2"),
+        ("0.1", None, ""),  # nothing tells these two from layers of a slice
+        ("0.2", None, ""),
+        ("0.1", "0.1", "0.1"),
+        ("0.2", "0", "0.2"),
         (None, "0", ""),
     ],
 )
@@ -267,6 +269,16 @@ def test_only_a_layer_that_was_left_in_eval_on_purpose_stays_there(in_eval, froz
         model.get_submodule(frozen).requires_grad_(False)
     keep_frozen_in_eval(model)
     assert [n for n, each in model.train().named_modules() if not each.training] == kept.split()
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+@pytest.mark.parametrize("affine", [False, True])
+def test_a_slice_of_a_model_in_eval_is_trained_unless_it_is_frozen(affine, is_frozen):
+    layers = nn.Linear(2, 2), nn.BatchNorm1d(2, affine=affine), nn.Dropout()
+    whole = nn.Sequential(*layers, nn.Sequential(nn.Dropout()), nn.Linear(2, 2))
+    part = whole.requires_grad_(not is_frozen).eval()[:4]
+    keep_frozen_in_eval(nn.Sequential(part, nn.Linear(2, 2)))
+    assert {each.training for each in [*part.train().modules()][1:]} == {not is_frozen}
 
 
 def build_strided(setting, stride):

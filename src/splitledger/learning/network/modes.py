@@ -48,22 +48,21 @@ def following_in(choice: NetworkChoice, arithmetic: int) -> Following:
     return EVERYTHING if arithmetic > FOURTH.arithmetic else Following(weights=False, modes=False)
 
 
-def keep_frozen_in_eval(model: nn.Module) -> None:
+def keep_frozen_in_eval(model: nn.Module, in_frozen: bool = False) -> None:
     """Lets `train` pass over the layers that were left in `eval` on purpose.
 
-    A library may hand out a whole model in `eval`, which the user then means to train. So the mode
-    counts only for a norm layer that is frozen, and for a norm layer or a frozen module whose owner
-    is training.
+    A library may hand out a whole model in `eval`, which the user then means to train, and a slice
+    of it is a new module, which is training. So the mode counts only for a frozen norm layer, and
+    for a frozen module whose owner is training. `in_frozen` says whether `model`'s owner is frozen.
     """
-    for owner in model.modules():
-        for layer in (each for each in owner.children() if not each.training):
-            if is_measured(layer):
-                is_kept = owner.training or _is_frozen(layer if layer.affine else owner)
-            else:
-                is_kept = owner.training and _is_frozen(layer)
-                is_kept &= not any(each.training for each in layer.modules())
-            if is_kept and not isinstance(layer, torch.jit.ScriptModule):  # whose copy forgets it
-                vars(layer)["train"] = functools.partial(_stay_in_eval, layer)
+    is_frozen = _is_frozen(model, in_frozen)
+    for layer in model.children():
+        is_apart = model.training and not any(each.training for each in layer.modules())
+        is_left = is_apart or (is_measured(layer) and not layer.training)
+        is_kept = is_left and _is_frozen(layer, is_frozen)
+        if is_kept and not isinstance(layer, torch.jit.ScriptModule):  # whose copy forgets it
+            vars(layer)["train"] = functools.partial(_stay_in_eval, layer)
+        keep_frozen_in_eval(layer, is_frozen)
 
 
 def _stay_in_eval(layer: nn.Module, mode: bool = True) -> nn.Module:
@@ -72,8 +71,10 @@ def _stay_in_eval(layer: nn.Module, mode: bool = True) -> nn.Module:
     return type(layer).train(layer, False)
 
 
-def _is_frozen(module: nn.Module) -> bool:
-    return not any(each.requires_grad for each in module.parameters())
+def _is_frozen(module: nn.Module, in_frozen: bool) -> bool:
+    """Returns whether none of its weights is trained. Without weights, it follows its owner."""
+    trained = [each.requires_grad for each in module.parameters()]
+    return not any(trained) if trained else in_frozen
 
 
 def is_measured(layer: nn.Module) -> bool:
