@@ -15,6 +15,7 @@ and `serve` orders the `Add` and the `Retire`. `add-server` says at once that th
 start it and retire the lost one. The waiting server's own words name neither command. A full fix would have the log take an `Add` before `Begin`,
 which changes its rules, and was not tried.
 
-**Test.** `tests/installation/test_before_the_terms.py`, whose last test is expected to fail.
+**Test.** `tests/installation/test_before_the_terms.py`, whose last test is expected to fail. In one rerun of the original case, on an overloaded machine,
+`retire` succeeded and the new server started the job. It was still building the network when the 20 s allowed ran out, so training was not seen.
 
 **Cost.** `add-server` waits 45 s for a job to begin, where it waited 60 s.
