@@ -241,6 +241,6 @@ Other pages have [the work that is built but not merged](unmerged.md), [the targ
 | [Simplifying for 0.1](simplifying.md) | short modules, held to the same bits | fewer lines |
 
 [The figures of release 0.5](release-0.5-figures.md) has the latest runs on one machine, and [another page](release-0.5-apart.md) those on separate machines.
-[Earlier results](earlier-results.md) has the figures of release 0.1, [the results on the way to 0.2](results-before-0.2.md) and [to 0.5](results-before-0.5.md) those of later commits, and [earlier figures](earlier-figures.md) has those that the guides once gave.
+[Earlier results](earlier-results.md) has the figures of release 0.1, [the results on the way to 0.2](results-before-0.2.md) and [to 0.5](results-before-0.5.md) those of later commits, and [earlier figures](earlier-figures.md) has those that the guides once gave. [Another page](figures-of-an-earlier-design.md) has those from before homes, lanes and groups.
 [Bugs](bugs.md) has each bug that was found before e50d3e7: its symptom, its cause and its mend. Each later bug has
 [a file of its own](bugs/README.md).
