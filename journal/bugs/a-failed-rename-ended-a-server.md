@@ -8,6 +8,6 @@ ended `run` with `ValueError: I/O operation on closed file`.
 **Fix.** It only closes the file, which may be done twice. A member now also syncs its folder between renaming an old
 copy and deleting it, which a review had found missing.
 
-**Test.** `test_a_failed_rename_of_a_blob_is_an_error_of_the_disk` in `tests/operating/test_interruptions.py`.
+**Test.** `test_a_failed_rename_of_a_blob_is_an_error_of_the_disk` in `tests/operating/test_trying_again.py`.
 
 **Cost.** None.

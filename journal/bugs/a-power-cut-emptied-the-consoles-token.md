@@ -7,6 +7,6 @@ an empty token, which the next start refused.
 
 **Fix.** It is written like a key, and an empty file counts as none.
 
-**Test.** The test of an empty token in `tests/operating/test_interruptions.py`.
+**Test.** The test of an empty token in `tests/operating/test_trying_again.py`.
 
 **Cost.** None.

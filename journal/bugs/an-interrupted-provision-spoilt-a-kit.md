@@ -11,6 +11,6 @@ later.
 generation is no longer taken for a declared one. A `certificate request` that fails after it has made the secret still
 needs `--used-kit`, as no file can show who made a secret.
 
-**Test.** `test_provisioning_again_mends_what_a_kill_has_left` in `tests/operating/test_interruptions.py`.
+**Test.** `test_provisioning_again_mends_what_a_kill_has_left` in `tests/operating/test_trying_again.py`.
 
 **Cost.** None.

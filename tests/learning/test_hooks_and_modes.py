@@ -253,7 +253,7 @@ def test_a_frozen_norm_that_was_left_in_eval_keeps_its_statistics():
         ("", "0", "0.1"),
         ("0", "0", "0 0.0 0.1 0.2"),
         ("0", "0.1", "0.1"),
-        ("0.1", None, ""),  # nothing tells these two from layers of a slice
+        ("0.1", None, ""),  # only a frozen layer shows that it is meant to stay so
         ("0.2", None, ""),
         ("0.1", "0.1", "0.1"),
         ("0.2", "0", "0.2"),

@@ -49,11 +49,11 @@ def orthanc(tmp_path: Path, tmp_path_factory, monkeypatch) -> Iterator[Orthanc]:
 
 
 def scans_at(address: str) -> str:
-    return f'[scans]\ndicomweb = "{address}"\nlabels = "labels.csv"\nheld_out_share = 0.25'
+    return f'[scans]\ndicomweb = "{address}"\nlabels = "labels.csv"'
 
 
 def tables_for(address: str) -> str:
-    return f'[data]\nfindings = ["mass"]\n{scans_at(address)}'
+    return f'[data]\nfindings = ["mass"]\n{scans_at(address)}\nheld_out_share = 0.25'
 
 
 def files_with(folder: Path, *texts: bytes) -> list[Path]:
