@@ -36,6 +36,7 @@ A review named four kinds of failure that were left, and the tests that were lik
 | A short job races the test. | `tests/barrier.py` holds each hospital's steps just before their votes, from a given step on. A fault then strikes steps in flight, and the job cannot end first. The tests of leases, of the coordinator's events and of nodes that die use it. |
 | A sleep stands in for an acknowledgement. | A relay acknowledges each order, and the launcher waits for that. Five sleeps are gone, and a drill's cut now holds from the moment that it is fired. |
 | State passes between tests. | The simulator runs each callback in its task's context, as asyncio does. The fixture that reset two variables by name is gone. |
+| The test of hostile sites failed once. | Its poisoner swaps a gradient after the hospital has hashed it, so it disputed the receipt of every checked step. Each dispute had more steps checked, until one batch had met three of its NaNs. The poisoner now ignores receipts, so all of its poison gets a vote. |
 | A planted bug is caught only by a lucky seed. | A change to the ledger's client shifted the seeds, and none of 100 then caught a bootstrap from the longest copy. That bug now has a scene of its own. |
 
 We also weighed a barrier in the launcher, so that every `[[event]]` would fire at an exact step. A hospital would then wait for the launcher, or for a hospital that an earlier fault has stopped, and that would

@@ -114,6 +114,7 @@ Testers left these leads, mostly from reading the code. Each needs a reproductio
 | Tables | With `Findings`, a wrapper that reads an `ImageFolder`'s `samples` itself gets no check of its class numbers. |
 | The queue | `jobs` counts a hospital that is retired from the job `first` as taking part, until that job ends. `retry` accepts a job whose hospitals are all retired or have declined. |
 | Cancelled jobs | The `status` of a job that was cancelled before it began keeps saying that it is not whole. |
+| Receipts | A hospital that disputes every receipt has its servers check every pass, also those of other hospitals. |
 | Many jobs | `Server._describe_repairs` seems quadratic in the jobs, and runs on every question about the queue. Each checkpoint of a hospital's snapshot holds all earlier settlements. |
 | Draining | No command undoes a `drain` that has timed out, and one more dead server may then block `submit` and `retire`. `closed_repair` takes a silent server for one with no repairs. |
 | Thin links | A typed command gives up a pass after 80 s, and doubles that only once for each server. |

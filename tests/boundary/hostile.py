@@ -84,7 +84,10 @@ def poison(scale: float) -> None:
         answer = await turn_back(self, noise.astype(np.float32).tobytes(), *more)
         return memoryview(np.zeros(len(answer), np.uint8))
 
-    Exchange.turn_back = poisoned
+    async def keep_quiet(_: Exchange) -> None:
+        """A server's receipt is for the poison, which this site would otherwise dispute."""
+
+    Exchange.turn_back, Exchange.dispute = poisoned, keep_quiet
 
 
 if __name__ == "__main__":
