@@ -46,7 +46,8 @@ def held_out(
         require_record(place)
     with prints_aside():
         identities = held_out_in(place, hospital, split)
-    write_rows(sys.stdout, [("file", "patient", "group"), *identities])
+    rows = ((each.name, each.patient, each.group) for each in identities)
+    write_rows(sys.stdout, [("file", "patient", "group"), *rows])
 
 
 @app.command(rich_help_panel=PANEL)
