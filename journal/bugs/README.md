@@ -95,6 +95,9 @@ release's own range. On one machine no lease asks for another clock, so that rou
 | 71595c52 | 83.2, 95.7 and 105.8 | 94.1, 105.0 and 116.2 | 223, 214 and 207 ms |
 | 6e0e4454 | 89.7, 102.5 and 101.7 | 102.2, 116.1 and 115.7 | 216, 207 and 208 ms |
 
+We also began the main job with seed 6101, on cores that other work shared, so its times say nothing. A hospital, a server and a member were wiped. The coordinator, the ledger's leader and a hospital were
+killed, all members were paused for 3 s, and the run was stopped once and resumed. We ended it after 73,087 saved and 410 refused steps. `verify` passed, and it was not replayed.
+
 ## What they cost in formats and availability
 
 [CONTRIBUTING.md](../../CONTRIBUTING.md#versions-and-formats) has each release's wire and folder format. A run or a kit from before 0.2.0 is refused, and left untouched.

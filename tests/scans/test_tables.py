@@ -169,7 +169,8 @@ def test_columns_may_have_any_names(tmp_path: Path) -> None:
     job = site(tmp_path, table, ("a", "b"), "classes", **names)
     np.testing.assert_array_equal(labels_of(job), [[0, 1], [NAN, NAN], [1, 0], [0, 1]])
     first, second = open_studies(job, NAME).held_out_identities()
-    assert first[1:] == second[1:] and first.patient in ("x", "y")
+    assert (first.patient, first.group) == (second.patient, second.group)
+    assert first.patient in ("x", "y")
 
 
 @pytest.mark.parametrize(
