@@ -16,6 +16,6 @@ start it and retire the lost one. The waiting server's own words name neither co
 which changes its rules, and was not tried.
 
 **Test.** `tests/installation/test_before_the_terms.py`, whose last test is expected to fail. In one rerun of the original case, on an overloaded machine,
-`retire` succeeded and the new server started the job. It was still building the network when the 20 s allowed ran out, so training was not seen.
+`retire` succeeded and the new server started the job. It was still building the network when the 20 s allowed ran out, so training was not seen. In a second rerun, the job trained.
 
 **Cost.** `add-server` waits 45 s for a job to begin, where it waited 60 s.
